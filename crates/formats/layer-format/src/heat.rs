@@ -20,6 +20,11 @@ const PRIOR_TABLE_WAITS: f32 = 0.14;
 const PRIOR_INDEX_WAITS: f32 = 0.07;
 /// The next session may reach a little farther than this one: the share of a wait that goes to each band from its own on.
 const SPREAD: [f32; 3] = [0.6, 0.27, 0.1];
+/// How likely a table is to be read evenly all over, and an index, before any session has shown it.
+const EVEN_TABLE_ODDS: f32 = 1.0;
+const EVEN_INDEX_ODDS: f32 = 9.0;
+/// A tree's reads are taken to reach as far as this share of its heat does.
+const REACH_SHARE: f32 = 0.85;
 /// What is left of one wait of a first page after about 55 sessions.
 const USED_WAITS_MIN: f32 = 0.003;
 const TREES_MAX: usize = 512;
@@ -45,6 +50,22 @@ impl Tree {
         BAND_ENDS.partition_point(|&end| end <= share).min(BANDS - 1)
     }
 
+    /// How likely it is that reads fall anywhere, though these have been seen. Three look-ups of random keys often all fall
+    /// in an index's nearer half, and a session that finds only that half on disk waits half of the time.
+    ///
+    /// The other belief is that they stay within some distance of the edge, of which each order of size is as likely.
+    fn chance_of_even_reads(&self, seen: &[f32; BANDS]) -> f32 {
+        let (reads, mut nearer) = (seen.iter().sum::<f32>().max(f32::EPSILON), 0.0);
+        let last = seen.iter().position(|heat| {
+            nearer += heat;
+            nearer >= REACH_SHARE * reads
+        });
+        let reach = BAND_ENDS[last.unwrap_or(BANDS - 1)];
+        let near_edge = (reach.powf(-reads) - 1.0) / (reads * -BAND_ENDS[0].ln());
+        let even = if self.grows_right { EVEN_TABLE_ODDS } else { EVEN_INDEX_ODDS };
+        even / (even + near_edge)
+    }
+
     /// The share of waits in a band, if nothing else is known.
     fn prior(&self, band: usize) -> f32 {
         let within = |share: f32| if self.grows_right { share.powf(0.6) } else { share };
@@ -57,11 +78,12 @@ impl Heat {
         16 + self.trees.len() * (8 + BANDS * size_of::<f32>())
     }
 
-    /// Takes in a session's waits, each with its tree, its band and its weight.
-    pub fn add_session(&mut self, waits: impl Iterator<Item = (Tree, usize, f32)>) {
-        self.sessions = self.sessions * FADE + 1.0;
-        self.trees.iter_mut().flat_map(|(_, bands)| bands).for_each(|heat| *heat *= FADE);
-        for (tree, band, weight) in waits {
+    /// Takes in the waits of a wake that counts for this share of a session, each with its tree, its band and its weight.
+    pub fn add_session(&mut self, share: f32, waits: impl Iterator<Item = (Tree, usize, f32)>) {
+        let fade = FADE.powf(share);
+        self.sessions = self.sessions * fade + share;
+        self.trees.iter_mut().flat_map(|(_, bands)| bands).for_each(|heat| *heat *= fade);
+        for (tree, band, weight) in waits.map(|(tree, band, weight)| (tree, band, weight * share)) {
             let at = self.trees.iter().position(|&(root, _)| root == tree.root).unwrap_or_else(|| {
                 self.trees.push((tree.root, [0.0; BANDS]));
                 self.trees.len() - 1
@@ -91,10 +113,13 @@ impl Heat {
     pub fn worth(&self, tree: Tree, bytes: [u64; BANDS]) -> [f32; BANDS] {
         let seen = self.trees.iter().find(|&&(root, _)| root == tree.root).map_or([0.0; BANDS], |it| it.1);
         let prior = if tree.grows_right { PRIOR_TABLE_WAITS } else { PRIOR_INDEX_WAITS };
+        let (all, even) = (seen.iter().sum::<f32>(), tree.chance_of_even_reads(&seen));
+        let all_bytes = bytes.iter().sum::<u64>().max(1) as f32;
         // Each pool is some neighbouring bands: their count, waits and MB.
         let mut pools = Vec::<(usize, f32, f32)>::new();
         for band in 0..BANDS {
-            let waits = seen[band] + PRIOR_SESSIONS * prior * tree.prior(band);
+            let expected = (1.0 - even) * seen[band] + even * all * bytes[band] as f32 / all_bytes;
+            let waits = expected + PRIOR_SESSIONS * prior * tree.prior(band);
             let mut pool = (1, waits / (self.sessions + PRIOR_SESSIONS), bytes[band] as f32 / 1e6);
             while let Some(nearer) = pools.pop_if(|nearer| nearer.1 * pool.2 <= pool.1 * nearer.2) {
                 pool = (pool.0 + nearer.0, pool.1 + nearer.1, pool.2 + nearer.2);
@@ -128,10 +153,24 @@ mod tests {
         assert!(rows[0] > unread[0] && unread[BANDS - 1] > keys[0] && keys[BANDS - 1] > rows[BANDS - 1]);
 
         for _ in 0..3 {
-            heat.add_session([(table, Tree::band(0.3), 1.0), (index, BANDS - 1, 1.0)].into_iter());
+            heat.add_session(1.0, [(table, Tree::band(0.3), 1.0), (index, BANDS - 1, 1.0)].into_iter());
         }
         let [rows, keys, unread] = [(table, 100), (index, 20), (idle, 5)].map(|it| worth(&heat, it.0, it.1));
         assert!(keys[BANDS - 1] > unread[0] && rows[Tree::band(0.45)] > unread[0]);
-        assert!(rows[BANDS - 1] < unread[0] && rows.is_sorted_by(|a, b| a >= b));
+        assert!(rows[BANDS - 1] < rows[0] / 3.0 && rows.is_sorted_by(|a, b| a >= b));
+    }
+
+    #[test]
+    fn an_index_counts_as_read_all_over_until_many_reads_have_kept_to_its_edge() {
+        let (mut heat, index) = (Heat::default(), Tree { root: PageNo(2), grows_right: false });
+        let mut far_by_near = |sessions| {
+            for share in [0.05, 0.3, 0.2].repeat(sessions / 3) {
+                heat.add_session(1.0, [(index, Tree::band(share), 1.0)].into_iter());
+            }
+            let worth = worth(&heat, index, 20);
+            worth[BANDS - 1] / worth[0]
+        };
+        assert!(far_by_near(3) > 0.6);
+        assert!(far_by_near(30) < 0.2);
     }
 }

@@ -24,8 +24,8 @@ const REQUEST_BYTES_MAX: u64 = 8 << 20;
 /// Ranges are copied in order of their worth, to within this much.
 const STAGE_BYTES: u64 = 128 << 20;
 const SIGNPOSTS_PIECE_BYTES: u32 = 64 << 10;
-/// A group must be so much better than one that the disk has, or each session's lesson would have some replaced.
-const KEPT_ADVANTAGE: f32 = 1.5;
+/// What the disk has counts for so much more, or each session's lesson would have some of it replaced.
+const KEPT_ADVANTAGE: f32 = 0.5;
 
 /// Where the second level and the third end, as shares of the waits that sessions would have without any group.
 const WAITS_SPARED: [f32; 2] = [0.93, 0.98];
@@ -103,21 +103,24 @@ impl Holdings {
         all.add(hot.iter().copied().take(1));
         let sheets = BTreeSet::from_iter(reader.snapshot.sheet_extents().into_values());
         all.add(sheets.iter().copied());
-        let signposts = signposts_of(head);
+        let (signposts, upper) = (signposts_of(head), reader.upper_pages_at_hand().await);
         blocking(move || {
             all.core_bytes = all.bytes() + reader.outline_bytes();
             all.pieces.push((Piece::Outlines, all.core_bytes));
             all.add(hot.into_iter().skip(1).chain(signposts));
             all.sizes = [all.bytes(); Self::LEVELS];
-            let mut groups = Forest::of(&reader.snapshot).used(&heat);
+            let mut groups = Forest::of(&reader.snapshot, &upper).used(&heat);
             groups.retain(|(extent, _)| !sheets.contains(extent));
             let is_kept = |extent: &Extent| reader.store.has_kept(&extent.key(database), extent.range());
-            for (extent, worth) in &mut groups {
-                // A block that its outline has only completes a pack, which can then be put back if the store loses it.
-                if reader.is_in_outline(*extent) {
-                    *worth = 0.0;
-                } else if is_kept(extent) {
-                    *worth *= KEPT_ADVANTAGE;
+            // Those of one worth are a part of one tree. They stay together, since a statement may need any of them.
+            for part in groups.chunk_by_mut(|a, b| a.1 == b.1) {
+                part.sort_by_cached_key(|(extent, _)| !is_kept(extent));
+                let bytes =
+                    |groups: &[(Extent, f32)]| groups.iter().map(|it| it.0.length as f32).sum::<f32>();
+                let kept = bytes(&part[..part.partition_point(|(extent, _)| is_kept(extent))]) / bytes(part);
+                for (extent, worth) in part {
+                    // A block that its outline has only completes a pack, which can then be put back if the store loses it.
+                    *worth *= if reader.is_in_outline(*extent) { 0.0 } else { 1.0 + KEPT_ADVANTAGE * kept };
                 }
             }
             groups.sort_by(|a, b| b.1.total_cmp(&a.1));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use tidewell_core::{HotObject, HotSet, PageNo, Stretch};
-use tidewell_layer_format::{BANDS, Extent, GroupKey, Heat, Layer, Manifest, ObjectId, Tree};
+use tidewell_layer_format::{BANDS, Entry, Extent, GroupKey, Heat, Layer, Manifest, ObjectId, Tree};
 
 /// A database that is stored in no more than this is fetched whole.
 const WHOLE_BYTES_MAX: u64 = 64 << 20;
@@ -76,10 +76,11 @@ fn bytes_of(stack: &[Layer]) -> u64 {
 }
 
 impl<'a> Forest<'a> {
-    /// It goes by the pages that travel with the head. A group below any other counts as in no tree.
-    pub fn of(snapshot: &'a Manifest) -> Self {
+    /// It goes by the pages that travel with the head, and by these others. A group below any other counts as in no tree.
+    pub fn of(snapshot: &'a Manifest, upper: &BTreeMap<PageNo, Entry>) -> Self {
         let (outline, stacks) = (&snapshot.outline, snapshot.groups());
-        let image = |page| snapshot.carried(page)?.page(outline.page_size).ok();
+        let entry = |page| snapshot.carried(page).or_else(|| upper.get(&page).cloned());
+        let image = |page| entry(page)?.page(outline.page_size).ok();
         let mut unplaced: BTreeSet<_> = stacks.keys().copied().collect();
         let mut unseen: BTreeSet<_> = outline.crown.upper.iter().copied().collect();
         let mut trees = Vec::new();

@@ -11,20 +11,13 @@ use tidewell_layer_format::{
 };
 use tidewell_layer_reader::{CacheKey, Cached, Forest, Reader, blocking, fetch_many};
 
+use crate::waits::{FIRST_STATEMENTS, Waits};
+
 /// A wake is a session once this many statements have needed pages that the head lacks.
 const SESSION_STATEMENTS: usize = 5;
 /// The statements of a first page count in full, and later ones, whose user has something to look at, for less.
-const FIRST_STATEMENTS: usize = 16;
 const LATER_WEIGHT: f32 = 0.25;
 const WRITE_WEIGHT: f32 = 0.1;
-/// Groups take far more room than pages, so their heat favours the first page more. That has at least so many statements.
-/// Until it is known to have ended, each further one is less likely to belong to it.
-const SURE_STATEMENTS: usize = 8;
-const LATER_HEAT: f32 = 0.05;
-/// A write holds the lock while it waits, and nothing foresees its pages.
-const WRITE_HEAT: f32 = 0.2;
-/// The slowest of several requests takes about twice as long as one.
-const SEVERAL_GROUPS_WEIGHT: f32 = 2.0;
 /// A write of more pages is taken for a bulk job, which will land on others next time.
 const WRITE_PAGES_MAX: usize = 32;
 /// What a page gains from a statement of full weight. An eighth of a score goes with each session.
@@ -37,8 +30,8 @@ const REFRESH_BYTES_MAX: u64 = 24 << 20;
 
 #[derive(Default)]
 pub struct Lesson {
-    /// The heat of each statement, and the groups that it was the first to need.
-    statements: Vec<(f32, Vec<GroupKey>)>,
+    /// Of the statements that needed pages which the head lacks.
+    waits: Waits,
     /// How many of those only read.
     reads: usize,
     groups: BTreeSet<GroupKey>,
@@ -56,7 +49,7 @@ pub struct Lesson {
 impl Lesson {
     /// Takes in a statement that has just ended, while its blocks are still cached.
     pub fn note(&mut self, reader: &Reader, Reads { pages, writes, is_later }: &Reads, may_copy: bool) {
-        let weight = match (writes, self.statements.len()) {
+        let weight = match (writes, self.waits.statements()) {
             (true, _) => WRITE_WEIGHT,
             (false, ..FIRST_STATEMENTS) => 1.0,
             (false, _) => LATER_WEIGHT,
@@ -79,13 +72,13 @@ impl Lesson {
             is_beyond_head |= needs_group;
         }
         if is_beyond_head {
-            self.statements.push((heat_of(self.statements.len(), *writes, *is_later), groups));
+            self.waits.note(groups, *writes, *is_later);
             self.reads += usize::from(!writes);
         }
     }
 
     pub fn is_session(&self) -> bool {
-        self.statements.len() >= SESSION_STATEMENTS
+        self.waits.statements() >= SESSION_STATEMENTS
     }
 
     /// A wake that mostly writes may be a loader's, which says little of the next wake.
@@ -107,30 +100,8 @@ impl Lesson {
         self.bytes
     }
 
-    /// A statement waits once for each tree, if it lacks any of that tree's groups.
     fn warm(&self, heat: &mut Heat, forest: &Forest) {
-        let places = forest.places(&self.groups);
-        heat.add_session(self.statements.iter().flat_map(|&(weight, ref groups)| {
-            let mut farthest = BTreeMap::new();
-            for &(tree, band) in groups.iter().filter_map(|group| places.get(group)) {
-                let reach_to = |reach: &mut (_, usize, _)| {
-                    *reach = (tree, band.max(reach.1), weight * SEVERAL_GROUPS_WEIGHT)
-                };
-                farthest.entry(tree.root).and_modify(reach_to).or_insert((tree, band, weight));
-            }
-            farthest.into_values()
-        }));
-    }
-}
-
-/// What a session's statement of this number counts for.
-fn heat_of(number: usize, writes: bool, is_later: bool) -> f32 {
-    let is_first =
-        FIRST_STATEMENTS.saturating_sub(number) as f32 / (FIRST_STATEMENTS - SURE_STATEMENTS) as f32;
-    match (writes, is_later) {
-        (true, _) => WRITE_HEAT,
-        (false, true) => LATER_HEAT,
-        (false, false) => is_first.clamp(LATER_HEAT, 1.0),
+        self.waits.add_to(heat, &forest.places(&self.groups));
     }
 }
 
@@ -169,10 +140,11 @@ pub(crate) async fn relearn(
     let mut pages = if is_read_whole { Vec::new() } else { merged(&parts, lesson.as_deref()) };
     refresh(reader, &mut pages).await;
 
+    let upper = if session.is_some() { reader.upper_pages_at_hand().await } else { BTreeMap::new() };
     let reader = reader.clone();
     blocking(move || {
         let (forest, mut hot_set) =
-            (Forest::of(&reader.snapshot), HotSet { habit, position, ..HotSet::default() });
+            (Forest::of(&reader.snapshot, &upper), HotSet { habit, position, ..HotSet::default() });
         keep_best(&mut pages);
         let has_copies = pages.iter().any(|hot| hot.clipping.is_some());
         let is_worth_storing = has_copies || habit.is_eager() && !pages.is_empty();

@@ -26,6 +26,7 @@ mod spool;
 mod survey;
 mod sweep;
 mod timeline;
+mod waits;
 mod wake_set;
 
 pub use audit::Audit;

@@ -169,7 +169,7 @@ async fn a_transfer_outlives_its_caller_unless_its_database_is_evicted() {
 
 mod outlined {
     use tidewell_layer_format::{Block, Extent, SLOT_BYTES, Slots};
-    use tidewell_layer_reader::{Holdings, Store, Tier, TierOptions, View};
+    use tidewell_layer_reader::{Forest, Holdings, Store, Tier, TierOptions, View};
 
     use super::*;
 
@@ -243,6 +243,27 @@ mod outlined {
             join_all((first..=view.page_count()).step_by(50).map(|page| shop.checked(&view, PageNo(page))))
                 .await;
         }
+    }
+
+    #[tokio::test]
+    async fn an_outline_tells_the_trees_of_groups_below_pages_that_the_head_has_no_room_for() {
+        let (mut shop, _folder) = shop().await;
+        // The schema comes first, and takes all of it.
+        let noise = String::from_iter((0..200_000).map(|_| format!("{:032x}", shop.rng.random::<u128>())));
+        shop.sql.execute_batch(&format!("CREATE TABLE wide (a DEFAULT '{noise}')")).unwrap();
+        shop.import().await;
+        keep_only_outlines(&shop).await.unwrap();
+        let reader = wake(&shop).await.reader;
+        reader.load_parts().await.unwrap();
+        let requests = shop.store.counters().requests.load(Relaxed);
+        let (upper, groups) =
+            (reader.upper_pages_at_hand().await, reader.snapshot.groups().into_keys().collect());
+        assert_eq!(shop.store.counters().requests.load(Relaxed), requests);
+        let [without, with] = [&Default::default(), &upper].map(|upper| {
+            let places = Forest::of(&reader.snapshot, upper).places(&groups);
+            places.values().filter(|(tree, _)| tree.root == PageNo(TABLE)).count()
+        });
+        assert!(without == 0 && with > 1, "{without} and {with} of {}", upper.len());
     }
 
     #[tokio::test]

@@ -9,6 +9,7 @@ mod habits;
 mod outlines;
 mod parts;
 mod picks;
+mod upper;
 mod warming;
 
 use std::ops::Deref;

@@ -45,7 +45,7 @@ impl Reader {
         if is_worthwhile { Box::pin(self.pick_from(group, page)).await } else { None }
     }
 
-    async fn pick_from(&self, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
+    pub(super) async fn pick_from(&self, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {
         let level = async |extent| match self.is_cached(extent) {
             true => (extent, None),
             false => (extent, self.store.mapped(self.database, extent).await),
@@ -175,6 +175,9 @@ impl Reader {
             || needs_seal
         {
             return None;
+        }
+        if !is_kept {
+            self.store.note_cold_read(self.database);
         }
         let cut =
             Cut { is_shared: !is_kept || range != own, range, made_for: own.start, is_fetched: !is_kept };

@@ -32,7 +32,10 @@ impl Reader {
     async fn plan(&self, warm_up: &WarmUp, bytes: u64) -> Option<Plan> {
         self.load_parts().await.ok()?;
         let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
-        let plan = move || Ok(Forest::of(&reader.snapshot).plan(&heat, bytes, |it| !reader.has_cached(it)));
+        let plan = move || {
+            let forest = Forest::of(&reader.snapshot, &Default::default());
+            Ok(forest.plan(&heat, bytes, |it| !reader.has_cached(it)))
+        };
         blocking(plan).await.ok()
     }
 

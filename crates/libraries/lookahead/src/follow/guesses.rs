@@ -11,16 +11,19 @@ use rustc_hash::FxHashMap;
 use tidewell_budget::{Reach, fiber};
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::Snapshot;
+use tokio::time::Instant;
 
-use super::Follower;
-use super::Guess;
 use super::shape::Lookup;
 use super::trial::Trials;
+use super::{Follower, Guess, State};
 
 /// A guess that needs more is a scan, which read-ahead will serve.
 const PAGES_A_GUESS_MAX: usize = 160;
 /// What guesses miss in this long is asked for together, so that later guesses don't hold it up.
 const TURN_TIME: Duration = Duration::from_millis(2);
+
+/// A page that takes this long comes from the store, and the application's choices among rows may wait for it.
+const STALL_TIME: Duration = Duration::from_millis(15);
 
 /// A guess that waits for pages.
 struct Open {
@@ -48,7 +51,7 @@ impl Follower {
 
     fn ask_schema(&self, trials: &mut Trials, real: &Arc<dyn Snapshot>, Lookup { shape, sql, .. }: &Lookup) {
         if !self.following(|state| state.playbook.has_met(*shape))
-            && let Some(rules) = trials.assumed(real, sql)
+            && let Some(rules) = trials.assumed(real, sql, self.following(|state| state.reads_leaves))
         {
             self.following(|state| state.playbook.meet(*shape, rules));
         }
@@ -81,6 +84,8 @@ impl Follower {
                 due.extend(waiters.remove(&page).into_iter().flatten());
             }
             if due.is_empty() {
+                let has_alternatives = self.following(|state| !state.spell.alternatives.is_empty());
+                let stalled = tidewell_executor::sleep_until(Instant::now() + STALL_TIME);
                 tokio::select! {
                     biased;
                     page = arriving.next() => match page {
@@ -88,6 +93,7 @@ impl Follower {
                         None => break,
                     },
                     () = self.has_guesses() => {}
+                    () = stalled, if has_alternatives => self.following(State::take_up_alternatives),
                 }
                 continue;
             }

@@ -19,7 +19,7 @@ mod schema;
 mod shape;
 mod trial;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ use tidewell_hrana::{Stmt, Value};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use self::playbook::{Constant, Playbook, Port, Side, Source};
+use self::playbook::{Constant, Playbook, Port, Rule, Side, Source};
 use self::recent::Recent;
 use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
 
@@ -40,6 +40,10 @@ const GUESSES_MAX: usize = 2048;
 const WAITING_MAX: usize = 512;
 /// How many guesses may lie between a real query and another guess.
 const DEPTH_MAX: u8 = 24;
+
+/// A rule that takes one row is followed from so many, once the first has to wait.
+const CHOICES_MAX: u8 = 4;
+const ALTERNATIVES_MAX: usize = 32;
 
 /// A preamble and a first page.
 const FIRST_QUERIES: u32 = 18;
@@ -63,6 +67,8 @@ struct State {
     may_ask_schema: bool,
     /// An earlier wake has left a playbook.
     is_practised: bool,
+    /// A page costs its page server a small read and not a whole group, so more guesses pay.
+    reads_leaves: bool,
 }
 
 /// What is kept only while the database is cold.
@@ -73,6 +79,10 @@ struct Spell {
     latest: BTreeMap<Port, Value>,
     /// By [`Reach`].
     waiting: [VecDeque<Guess>; 2],
+    /// Guesses from the rows that an application may choose instead of the first, each with the port that showed its key.
+    alternatives: Vec<(Port, Lookup, Rank)>,
+    /// The ports at which it has chosen.
+    decided: BTreeSet<Port>,
     /// What the next page may begin with.
     leads: Vec<Lookup>,
     /// The query that began last has ended, or another has since.
@@ -95,17 +105,20 @@ struct Guess {
 struct Rank {
     /// How many rules lie between it and a real query.
     depth: u8,
-    /// It stands for the first key of its list. A rule that takes one row takes the first.
-    is_first: bool,
+    /// How many keys came before its own, in all the lists that have led to it.
+    place: u8,
+    /// It stands for the key that is taken to be chosen from its list. A rule that takes one row takes that one.
+    is_chosen: bool,
     reach: Reach,
 }
 
 impl Rank {
-    const REAL: Self = Self { depth: 0, is_first: true, reach: Reach::ThisPage };
+    const REAL: Self = Self { depth: 0, place: 0, is_chosen: true, reach: Reach::ThisPage };
 
     /// That of one of its lookups or rows.
     fn at(self, index: usize) -> Self {
-        Self { is_first: self.is_first && index == 0, ..self }
+        let place = self.place.saturating_add(index.try_into().unwrap_or(u8::MAX));
+        Self { place, is_chosen: self.is_chosen && index == 0, ..self }
     }
 }
 
@@ -125,7 +138,7 @@ impl State {
 
     fn guess(&mut self, lookup: Lookup, rank: Rank) {
         let guessed = &mut self.spell.guessed;
-        let identity = lookup.identity() ^ u64::from(rank.is_first) ^ (rank.reach as u64) << 1;
+        let identity = lookup.identity() ^ u64::from(rank.is_chosen) ^ (rank.reach as u64) << 1;
         let is_full =
             guessed.len() >= GUESSES_MAX || self.spell.waiting[rank.reach as usize].len() >= WAITING_MAX;
         if rank.depth > DEPTH_MAX || is_full || !guessed.insert(identity) {
@@ -151,7 +164,7 @@ impl State {
     /// Follows the keys in a shape's arguments, or in one of its rows.
     fn show(&mut self, shape: ShapeId, side: fn(u8) -> Side, values: &[Value], rank: Rank) {
         let value_at = shown(shape, side, values);
-        if rank.is_first {
+        if rank.place == 0 {
             self.spell
                 .latest
                 .extend(self.playbook.watched().filter_map(|port| Some((port, value_at(port)?))));
@@ -160,20 +173,39 @@ impl State {
     }
 
     fn follow(&mut self, shape: ShapeId, value_at: impl Fn(Port) -> Option<Value>, rank: Rank) {
-        for lookup in self.lookups(shape, value_at, Reach::ThisPage, rank.is_first) {
-            self.guess(lookup, Rank { depth: rank.depth + 1, ..rank });
+        let next = Rank { depth: rank.depth + 1, ..rank };
+        let is_taken = |rule: &Rule| rank.is_chosen || rule.takes_all;
+        for (_, lookup) in self.lookups(shape, &value_at, Reach::ThisPage, is_taken) {
+            self.guess(lookup, next);
+        }
+        if self.reads_leaves && rank.place < CHOICES_MAX && rank.reach == Reach::ThisPage {
+            let is_open = |rule: &Rule| !is_taken(rule) && !self.spell.decided.contains(&rule.from);
+            let others = self.lookups(shape, &value_at, Reach::ThisPage, is_open);
+            let alternatives = &mut self.spell.alternatives;
+            for (port, lookup) in others {
+                let is_new = alternatives.iter().all(|it| it.1.identity() != lookup.identity());
+                if is_new && alternatives.len() < ALTERNATIVES_MAX {
+                    alternatives.push((port, lookup, Rank { is_chosen: true, ..next }));
+                }
+            }
         }
     }
 
-    /// Those that a shape's rules lead to from these values.
+    fn take_up_alternatives(&mut self) {
+        for (_, lookup, rank) in std::mem::take(&mut self.spell.alternatives) {
+            self.guess(lookup, rank);
+        }
+    }
+
+    /// Those that some of a shape's rules lead to from these values, each with its rule's port.
     fn lookups(
         &self,
         shape: ShapeId,
         value_at: impl Fn(Port) -> Option<Value>,
         reach: Reach,
-        is_first: bool,
-    ) -> Vec<Lookup> {
-        let rules = self.playbook.after(shape, reach).filter(|(rule, _)| is_first || rule.takes_all);
+        is_taken: impl Fn(&Rule) -> bool,
+    ) -> Vec<(Port, Lookup)> {
+        let rules = self.playbook.after(shape, reach).filter(|(rule, _)| is_taken(rule));
         let lookups = rules.filter_map(|(rule, sql)| {
             let key = value_at(rule.from)?;
             let value = |source: &Source| match source {
@@ -181,11 +213,8 @@ impl State {
                 Source::Latest(port) => value_at(*port).or_else(|| self.spell.latest.get(port).cloned()),
                 Source::Constant(Constant(value)) => Some(value.clone()),
             };
-            Some(Lookup {
-                shape: rule.to,
-                sql: sql.clone(),
-                args: rule.sources.iter().map(value).collect::<Option<_>>()?,
-            })
+            let args = rule.sources.iter().map(value).collect::<Option<_>>()?;
+            Some((rule.from, Lookup { shape: rule.to, sql: sql.clone(), args }))
         });
         lookups.collect()
     }
@@ -204,6 +233,10 @@ impl State {
         self.spell.is_answered = false;
         self.spell.waiting[Reach::NextPage as usize].clear();
         let chosen = rules.first().map(|rule| rule.from);
+        if key.is_some() {
+            self.spell.decided.extend(rules.iter().map(|rule| rule.from));
+            self.spell.alternatives.retain(|it| !self.spell.decided.contains(&it.0));
+        }
         rules.into_iter().for_each(|rule| self.playbook.confirm(rule, &query.sql));
         self.spell.running = query.lookups().collect();
         self.guess_running();
@@ -258,7 +291,7 @@ impl Follower {
             *queries += 1;
             if *queries > QUERIES_A_PERIOD {
                 (*queries, *asked, *guessed) = Default::default();
-                state.spell.waiting = Default::default();
+                (state.spell.waiting, state.spell.alternatives, state.spell.decided) = Default::default();
                 allowance.renew(config);
             }
             if state.begin(&query) {
@@ -298,6 +331,11 @@ impl Follower {
     /// What it has learned of its application, for [`Self::recall`] in a later wake. That holds no user's values.
     pub fn playbook(&self) -> Option<Bytes> {
         Some(self.state.lock().as_ref()?.playbook.stored().into())
+    }
+
+    /// Says that the database's page server reads single leaves.
+    pub fn guess_widely(&self) {
+        self.following(|state| state.reads_leaves = true);
     }
 
     /// Takes in an earlier wake's playbook. One that can't be read is done without. With `may_ask_schema`, the wake's first

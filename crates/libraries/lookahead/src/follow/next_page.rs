@@ -26,7 +26,9 @@ impl State {
             return;
         }
         let from = |side: fn(u8) -> Side, values: &[Value]| {
-            self.lookups(query.shape, shown(query.shape, side, values), Reach::NextPage, true)
+            let lookups =
+                self.lookups(query.shape, shown(query.shape, side, values), Reach::NextPage, |_| true);
+            lookups.into_iter().map(|(_, lookup)| lookup)
         };
         let of_slots = query.lookups().flat_map(|lookup| from(Side::Slot, &lookup.args));
         let of_rows = rows.iter().take(KEYS_MAX).flat_map(|row| from(Side::Column, row));
@@ -45,7 +47,7 @@ impl Follower {
             self.following(|state| {
                 if state.spell.is_answered {
                     for lead in std::mem::take(&mut state.spell.leads) {
-                        state.guess(lead, Rank { depth: 1, is_first: true, reach: Reach::NextPage });
+                        state.guess(lead, Rank { depth: 1, reach: Reach::NextPage, ..Rank::REAL });
                     }
                     self.has_guesses.notify_one();
                 }

@@ -16,6 +16,8 @@ const REFERENCES: &str = r#"
 
 /// Of those that name one key. More cost bytes, and fewer left a first page a round longer.
 const ROWS: usize = 2;
+/// The same where a row costs a leaf and not a group.
+const ROWS_BY_LEAVES: usize = 6;
 /// For one query.
 const RULES_MAX: usize = 24;
 
@@ -40,13 +42,19 @@ pub fn references(connection: &Connection) -> Option<Vec<Reference>> {
 }
 
 /// Rules that have never come true, and so are followed once: to the row that a key names, and to those that name it.
-pub fn assumed(connection: &Connection, references: &[Reference], sql: &str) -> Option<Vec<(Rule, String)>> {
+pub fn assumed(
+    connection: &Connection,
+    references: &[Reference],
+    sql: &str,
+    reads_leaves: bool,
+) -> Option<Vec<(Rule, String)>> {
+    let rows = if reads_leaves { ROWS_BY_LEAVES } else { ROWS };
     let (shape, mut rules) = (ShapeId::of(sql), Vec::new());
     for (at, origin) in (0..=u8::MAX).zip(Statement::prepare(connection.handle(), sql).ok()?.origins()) {
         let Some(origin) = origin.map(|names| names.map(|name| name.to_ascii_lowercase())) else { continue };
         let parent = references.iter().find(|it| it.from == origin).map(|it| &it.to);
         let mut assume = |[table, column]: &Column, takes_all| {
-            let sql = format!("SELECT * FROM {} WHERE {} = ? LIMIT {ROWS}", quoted(table), quoted(column));
+            let sql = format!("SELECT * FROM {} WHERE {} = ? LIMIT {rows}", quoted(table), quoted(column));
             let (from, to) = (Port { shape, side: Side::Column(at) }, ShapeId::of(&sql));
             rules.push((Rule { from, to, sources: vec![Source::Key], takes_all, hits: 0, chances: 0 }, sql));
         };

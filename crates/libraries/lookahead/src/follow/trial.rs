@@ -50,11 +50,16 @@ impl Trials {
     }
 
     /// As [`schema::assumed`].
-    pub fn assumed(&mut self, real: &Arc<dyn Snapshot>, sql: &str) -> Option<Vec<(Rule, String)>> {
+    pub fn assumed(
+        &mut self,
+        real: &Arc<dyn Snapshot>,
+        sql: &str,
+        reads_leaves: bool,
+    ) -> Option<Vec<(Rule, String)>> {
         self.rig.attempt(real, Kind::Query, 0, None, |Rig { connection, .. }| {
             let references =
                 self.references.get_or_insert_with(|| schema::references(connection).unwrap_or_default());
-            schema::assumed(connection, references, sql)
+            schema::assumed(connection, references, sql, reads_leaves)
         })
     }
 

@@ -155,6 +155,31 @@ async fn a_page_that_few_visitors_open_is_foreseen_from_its_first_query() {
     assert_eq!((before, visit(&woken, 2000, true).await), (10, 4));
 }
 
+#[tokio::test(start_paused = true)]
+async fn where_leaves_are_cheap_a_choice_of_another_row_than_the_first_is_foreseen_too() {
+    let db = tracker().await;
+    // It has its list early, and waits for other rows before it chooses.
+    let visit = async |db: &TestDb, visitor: u32, row: usize| {
+        let user =
+            ask(db, "SELECT user FROM sessions WHERE token = ?", &[format!("secret{visitor}").into()]).await;
+        let issues = ask(db, "SELECT id FROM issues WHERE owner = ?", &user).await;
+        ask(db, "SELECT note FROM notices WHERE user = ?", &user).await;
+        sleep(TRIP / 2).await;
+        let (issue, began) = (&issues[row..=row], Instant::now());
+        assert_eq!(ask(db, "SELECT issue, note FROM comments WHERE issue = ?", issue).await, issue);
+        began.elapsed().div_duration_f64(TRIP)
+    };
+    let (teacher, _) = wake(&db, None).await;
+    visit(&teacher, 11, 0).await;
+    let (playbook, mut trips) = (playbook_of(&teacher).await, Vec::new());
+    for is_wide in [false, true] {
+        let (woken, _) = wake(&db, playbook.clone()).await;
+        is_wide.then(|| woken.database.follower().guess_widely());
+        trips.push(visit(&woken, 2500, 2).await);
+    }
+    assert!(trips[1] + 1.0 <= trips[0], "{trips:?}");
+}
+
 /// Lists a visitor's issues, pauses, and opens the one in this row, if any. Gives the trips of that second page.
 async fn list_and_open(db: &TestDb, visitor: u32, pause: Duration, row: Option<usize>) -> Option<u32> {
     let token = [format!("secret{visitor}").into()];

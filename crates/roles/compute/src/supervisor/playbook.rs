@@ -43,6 +43,10 @@ async fn guess(database: &Database) -> Infallible {
 async fn carry(database: &Database) -> Option<()> {
     let (claim, row) = (database.claim(), database.claim().row());
     let server = || Some(claim.context.page_link(claim.row().page_server.as_ref()?));
+    let homes = [&row.extras.home, &row.extras.second_home];
+    if row.extras.has_foothold && homes.contains(&&row.page_server) {
+        database.engine.follower().guess_widely();
+    }
     let earlier = match row.head.clone().filter(|head| head.hot_pages().is_some()) {
         Some(head) => {
             server()?.call(&ReadPlaybook { database: row.id, team: row.team.clone(), head }).await.ok()?

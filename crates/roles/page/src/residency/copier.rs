@@ -35,11 +35,14 @@ const DOUBLINGS_MAX: u32 = 10;
 /// A survey has a cache of its own, so that no idle database takes room in the server's.
 const SURVEY_CACHE_BYTES: u64 = 16 << 20;
 
-/// The tasks, by number. The rest are for footholds that a caller waits for.
+/// The tasks, by number.
 const LOOKING: usize = 0;
 const RESIDENTS: usize = 1;
-const UNASKED: usize = 2;
-pub const TASKS: usize = 6;
+/// A core takes many small requests, so it takes several at once to fill a link after the loss of a disk.
+const UNASKED: Range<usize> = 2..10;
+/// For footholds that a caller waits for.
+const AWAITED: Range<usize> = 10..13;
+pub const TASKS: usize = AWAITED.end;
 
 pub async fn look_at_news(residents: &Residents) -> ! {
     let mut last = DatabaseId(0);
@@ -68,9 +71,9 @@ async fn keep_copying(residents: &Residents, task: usize) -> ! {
         let (has_gaps, mut may_come_due) = (residents.has_gaps.notified(), false);
         let next = {
             let state = &mut *residents.state.lock();
-            let gaps = if task > UNASKED { &state.awaited } else { &state.gaps };
+            let gaps = if AWAITED.contains(&task) { &state.awaited } else { &state.gaps };
             may_come_due |= !gaps.is_empty();
-            let is_put_off = task == UNASKED && state.wakes.is_storm();
+            let is_put_off = UNASKED.contains(&task) && state.wakes.is_storm();
             let due = gaps.iter().filter(|id| !is_put_off && state.may_begin(**id, task));
             let due: Vec<_> = due.map(|id| (*id, &state.ranking.databases[id], &state.copies[id])).collect();
             served_at =
@@ -105,8 +108,8 @@ impl State {
     fn may_begin(&self, id: DatabaseId, task: usize) -> bool {
         self.gaps.contains(&id)
             && self.copies[&id].retry_at <= Instant::now()
-            && self.is_unasked(id) == (task == UNASKED)
-            && self.awaited.contains(&id) == (task > UNASKED)
+            && self.is_unasked(id) == UNASKED.contains(&task)
+            && self.awaited.contains(&id) == AWAITED.contains(&task)
             && self.in_hand[RESIDENTS..].iter().flatten().all(|it| it.0 != id)
     }
 
@@ -119,7 +122,7 @@ impl State {
 async fn attend(residents: &Residents, id: DatabaseId, task: usize, cancelled: CancellationToken) {
     let must_yield = || {
         let state = residents.state.lock();
-        task == UNASKED && (state.wakes.is_storm() || !state.is_unasked(id))
+        UNASKED.contains(&task) && (state.wakes.is_storm() || !state.is_unasked(id))
     };
     let yields = async {
         while !must_yield() {

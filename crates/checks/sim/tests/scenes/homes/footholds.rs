@@ -172,6 +172,58 @@ fn a_foothold_that_is_damaged_old_or_missing_gives_right_answers_and_is_made_aga
 }
 
 #[test]
+fn a_lost_disk_has_many_footholds_made_at_once() {
+    play(PATIENT, async |shop| {
+        let [home, _] = shop.settle().await;
+        let refill_time = async |footholds| {
+            shop.until_kept(footholds).await;
+            shop.lab.store_faults(json!({"latency_ms": [1000, 1000], "error_rate": 0.0})).await;
+            shop.lab.kill(home);
+            shop.lab.wipe(home);
+            shop.lab.start_node(home).await;
+            let began = tokio::time::Instant::now();
+            shop.until_kept(footholds).await;
+            shop.lab.store_faults(json!({"latency_ms": [1, 1]})).await;
+            began.elapsed()
+        };
+        let one = refill_time(1).await;
+        for number in 0..7 {
+            let copy = json!({"name": format!("copy-{number}"), "from": {"database": NAME, "copy": true}});
+            shop.api.post("databases", copy).await;
+        }
+        let eight = refill_time(8).await;
+        assert!(eight < 2 * one, "{one:?} for one, and {eight:?} for eight");
+    });
+}
+
+#[test]
+fn a_foothold_has_the_newest_rows_and_stays_in_its_share_through_a_week_of_jobs_that_only_write() {
+    play(PATIENT, async |shop| {
+        let (_, mut last) = (shop.settle().await, NOTES);
+        let before: u64 = shop.each_server("copied_bytes_total").await.iter().sum();
+        for job in 0..21 {
+            for step in 0..6 {
+                let old = 1 + (job * 6 + step) * 97;
+                let change = format!("UPDATE notes SET pad = randomblob(900) WHERE id = {old}");
+                shop.api.database(NAME).run(&change).await;
+            }
+            let more = format!(
+                "INSERT INTO notes SELECT id + {last}, twice + 2 * {last}, pad FROM notes WHERE id <= 200"
+            );
+            shop.api.database(NAME).run(&more).await;
+            last += 200;
+            shop.api.age(NAME).await;
+            assert!(shop.share_on_disks().await <= 0.07, "{}", shop.share_on_disks().await);
+        }
+        let copied = shop.each_server("copied_bytes_total").await.iter().sum::<u64>() - before;
+        let size = shop.api.show(NAME).await["size_bytes"].as_u64().unwrap();
+        assert!(copied < size * 7 / 100 * 7, "it has copied {copied} bytes for a database of {size}");
+        shop.restart_caches().await;
+        shop.reads_notes_without_the_store(last).await;
+    });
+}
+
+#[test]
 fn an_eviction_and_a_deletion_wipe_both_homes_though_one_was_down_and_only_a_wake_refills_them() {
     play(PATIENT, async |shop| {
         for (down, deletes) in shop.settle().await.into_iter().zip([false, true]) {

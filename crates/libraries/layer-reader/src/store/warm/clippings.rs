@@ -150,7 +150,7 @@ mod tests {
     #[tokio::test]
     async fn the_heat_outlasts_the_pages() {
         let (clippings, tree) = (Clippings::default(), Tree { root: PageNo(2), grows_right: true });
-        clippings.landed.send_modify(|it| it.heat.add_session([(tree, 0, 1.0)].into_iter()));
+        clippings.landed.send_modify(|it| it.heat.add_session(1.0, [(tree, 0, 1.0)].into_iter()));
         clippings.clear();
         assert!(!clippings.heat().await.is_a_guess());
     }

@@ -170,6 +170,12 @@ impl Store {
         self.warm_ups().get(database).is_some_and(|warm_up| warm_up.is_speculating.load(Relaxed))
     }
 
+    pub(crate) fn note_cold_read(&self, database: DatabaseId) {
+        if let Some(warm_up) = self.warm_ups().get(database).filter(|_| self.class().serves_a_statement()) {
+            warm_up.was_cold.store(true, Relaxed);
+        }
+    }
+
     /// Whether the database's statements have needed the store since this was last asked.
     pub fn take_was_cold(&self, database: DatabaseId) -> bool {
         self.warm_ups().get(database).is_none_or(|warm_up| warm_up.was_cold.swap(false, Relaxed))
