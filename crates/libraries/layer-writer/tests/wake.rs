@@ -209,6 +209,7 @@ mod outlined {
     async fn keep_only_outlines(shop: &Shop) -> Result<u64, Error> {
         shop.store.evict(ID);
         let reader = wake(shop).await.reader;
+        reader.load_parts().await?;
         assert!(!reader.has_outlines().await && !reader.is_mostly_outlined());
         let fetched = reader.keep_outlines().await?;
         assert!(reader.has_outlines().await && reader.is_mostly_outlined());

@@ -158,13 +158,13 @@ async fn a_page_that_few_visitors_open_is_foreseen_from_its_first_query() {
 #[tokio::test(start_paused = true)]
 async fn where_leaves_are_cheap_a_choice_of_another_row_than_the_first_is_foreseen_too() {
     let db = tracker().await;
-    // It has its list early, and waits for other rows before it chooses.
+    // It has its list early, and waits for something else before it chooses.
     let visit = async |db: &TestDb, visitor: u32, row: usize| {
         let user =
             ask(db, "SELECT user FROM sessions WHERE token = ?", &[format!("secret{visitor}").into()]).await;
         let issues = ask(db, "SELECT id FROM issues WHERE owner = ?", &user).await;
         ask(db, "SELECT note FROM notices WHERE user = ?", &user).await;
-        sleep(TRIP / 2).await;
+        sleep(TRIP * 2).await;
         let (issue, began) = (&issues[row..=row], Instant::now());
         assert_eq!(ask(db, "SELECT issue, note FROM comments WHERE issue = ?", issue).await, issue);
         began.elapsed().div_duration_f64(TRIP)

@@ -6,11 +6,17 @@ use tidewell_wire::row::Row;
 
 /// In thousandths of the database's size, for both homes together. The disk's own sectors add a little.
 const SHARE: u64 = 68;
+/// That is more than a little for a small database, which leaves them one part in so many, up to these bytes.
+const SECTORS_PARTS: u64 = 8;
+const SECTORS_BYTES_MAX: u64 = 256 << 10;
 /// Before its first session there is only a guess at what an import needs, so it gets more for a while.
 const IMPORT_SHARE: u64 = 117;
 const IMPORT_FOR_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// The second home keeps the core, or what fits of that in one part in so many of the whole.
 const SECOND_PARTS: u64 = 3;
+/// It also keeps this part of the whole for what comes next. The best trees are the small ones that find a session's user,
+/// and each spares it a round.
+const SECOND_MORE_PARTS: u64 = 24;
 /// What is left of each claim after each step of shrinking.
 const STEP: f64 = 0.875;
 const STEPS_MAX: i32 = 200;
@@ -38,11 +44,13 @@ impl Foothold {
             && row.usage.bytes_written < size / 100
             && row.id.time().0 + IMPORT_FOR_MS > Timestamp::now().0;
         let claim = size / 1000 * if is_new_import { IMPORT_SHARE } else { SHARE };
+        let claim = claim - (claim / SECTORS_PARTS).min(SECTORS_BYTES_MAX);
         Self { claim, is_second, wanted: if is_second { claim / SECOND_PARTS } else { claim } }
     }
 
     pub fn fit_to(&mut self, holdings: &Holdings) {
-        let second = holdings.bytes_within(holdings.core_bytes().min(self.claim / SECOND_PARTS));
+        let second = holdings.core_bytes() + self.claim / SECOND_MORE_PARTS;
+        let second = holdings.bytes_within(second.min(self.claim / SECOND_PARTS));
         self.wanted = if self.is_second { second } else { holdings.bytes_within(self.claim - second) };
     }
 

@@ -181,6 +181,7 @@ fn a_lost_disk_has_many_footholds_made_at_once() {
             shop.lab.kill(home);
             shop.lab.wipe(home);
             shop.lab.start_node(home).await;
+            assert!(shop.lab.require_health().await);
             let began = tokio::time::Instant::now();
             shop.until_kept(footholds).await;
             shop.lab.store_faults(json!({"latency_ms": [1, 1]})).await;
