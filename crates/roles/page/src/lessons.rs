@@ -68,14 +68,14 @@ pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
 
 pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: Trail) -> Option<()> {
     let database = server.attached(database)?;
-    let (is_session, row) = (note(&server, &database, &statements).await?, database.row());
+    let (is_session, row) = (note(&database, &statements).await?, database.row());
     let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
     warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
     Some(())
 }
 
 /// Adds statements to the lesson, and gives whether that is a session's.
-async fn note(server: &Server, database: &Database, statements: &[Reads]) -> Option<bool> {
+async fn note(database: &Database, statements: &[Reads]) -> Option<bool> {
     let timeline = database.progress.borrow().loaded.clone()?.timeline;
     let applied = timeline.applied().position;
     let reader = timeline.view(applied..=applied).await.ok()?.reader;
@@ -94,9 +94,6 @@ async fn note(server: &Server, database: &Database, statements: &[Reads]) -> Opt
         let mut is_first = false;
         database.amend(|demands| is_first = demands.learn_at.replace(learn_at).is_none());
         is_first.then(|| database.keeper_has_news.notify_one());
-        if server.store.is_speculating(database.id) {
-            tokio::spawn(reader.copy_rest());
-        }
     }
     Some(is_session)
 }
@@ -104,7 +101,7 @@ async fn note(server: &Server, database: &Database, statements: &[Reads]) -> Opt
 /// Answers once the wake's lesson is recorded, or will be with the head that settles its writes.
 pub async fn end_wake(server: Arc<Server>, EndWake { trail, position }: EndWake) {
     let Some(database) = server.attached(trail.database) else { return };
-    note(&server, &database, &trail.statements).await;
+    note(&database, &trail.statements).await;
     database.pupil.notes.lock().has_ended = true;
     let Some(loaded) = database.progress.borrow().loaded.clone() else { return };
     let backlog = loaded.timeline.backlog();

@@ -191,18 +191,3 @@ async fn a_session_that_the_disk_serves_alone_leaves_the_hot_set_as_it_is() {
     api.evict("app").await;
     assert_ne!(hot_pages_after(1700).await, learned);
 }
-
-#[tokio::test]
-async fn a_cold_session_that_goes_on_has_more_than_its_warm_up_copied_to_disk() {
-    let options = ["page=--warm-mb=4", "page=--disk-cache-mb=100"];
-    let cluster = start(&options.map(|option| ["--node-option", option]).concat()).await;
-    let (database, mut step) = (cluster.api().import("app", application()).await.unwrap(), 0);
-    // A database that has its foothold gets no warm-up.
-    cluster.api().evict("app").await;
-    eventually("the tables that it never reads are on disk", async || {
-        step += 1;
-        database.rows(&format!("SELECT note FROM t{} WHERE id = {}", step % 2, step * 2)).await;
-        metric(&cluster, "tidewell_page_disk_cache_bytes").await > 10_500_000
-    })
-    .await;
-}

@@ -7,7 +7,6 @@
 //! Runs go on to the tier. Until then, or if it can't take them, they have the memory that nothing else wants. Nothing
 //! here can fail a read: whatever isn't found is fetched as ever.
 
-mod backlog;
 mod clippings;
 mod runs;
 
@@ -22,7 +21,6 @@ use tidewell_core::{DatabaseId, HeadRef};
 use tidewell_layer_format::{ObjectId, Root};
 use tokio::time::{Instant, sleep_until};
 
-use self::backlog::Backlog;
 use self::clippings::Clippings;
 use self::runs::Runs;
 use crate::{Key, Share, Store};
@@ -38,7 +36,6 @@ const FIRST_PAGE_TIME: Duration = Duration::from_secs(2);
 pub(crate) struct WarmUps {
     databases: RwLock<HashMap<DatabaseId, Arc<WarmUp>>>,
     memory: Mutex<Share>,
-    pub backlog: Backlog,
 }
 
 pub struct WarmUp {
@@ -52,12 +49,11 @@ pub struct WarmUp {
     pub is_planned: AtomicBool,
     /// A piece has been needed that neither the cache nor the tier had.
     pub was_cold: AtomicBool,
-    pub is_copying: AtomicBool,
 }
 
 impl WarmUps {
     pub fn new(memory: Share) -> Self {
-        Self { databases: RwLock::default(), memory: memory.into(), backlog: Backlog::default() }
+        Self { databases: RwLock::default(), memory: memory.into() }
     }
 
     pub fn get(&self, database: DatabaseId) -> Option<Arc<WarmUp>> {
@@ -67,18 +63,10 @@ impl WarmUps {
     /// Begins it, with the hot set's pages, unless it has begun.
     fn begin(&self, store: &Store, database: DatabaseId, head: &HeadRef) -> Arc<WarmUp> {
         let new = || {
-            let (clippings, runs, is_speculating, is_planned, was_cold, is_copying) = Default::default();
+            let (clippings, runs, is_speculating, is_planned, was_cold) = Default::default();
             let began = Instant::now();
-            let new = Arc::new(WarmUp {
-                database,
-                began,
-                clippings,
-                runs,
-                is_speculating,
-                is_planned,
-                was_cold,
-                is_copying,
-            });
+            let new =
+                Arc::new(WarmUp { database, began, clippings, runs, is_speculating, is_planned, was_cold });
             head.hot_pages().inspect(|&object| new.fetch_clippings(store, object));
             new
         };

@@ -95,13 +95,6 @@ fn lacking(
 }
 
 impl Runs {
-    /// It first forgets the runs that left memory before the tier had them.
-    pub fn lacking(&self, store: &Store, object: ObjectId, key: &str, range: Range<u64>) -> Vec<Range<u64>> {
-        let runs = &mut self.0.lock();
-        runs.retain(|_, run| run.is_in_tier || !matches!(*run.state.borrow(), State::Freed));
-        lacking(runs, store, (object, key), range)
-    }
-
     pub fn each_landed(&self, mut visit: impl FnMut(Place, Instant, bool, u64)) {
         for (&place, run) in self.0.lock().iter() {
             if matches!(*run.state.borrow(), State::Landed(_)) {
@@ -211,7 +204,6 @@ impl WarmUp {
         range: Range<u64>,
     ) {
         let (place, asked) = ((object, range.start), ticket.joined);
-        let _counted = store.warm_ups().backlog.count(&range);
         if timeout(QUEUE_TIME_MAX, ticket.called()).await.is_ok()
             && self.runs.advance(place, State::Sent)
             && let Ok(bytes) =
