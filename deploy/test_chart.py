@@ -123,7 +123,7 @@ class Cluster:
 
 
 def check(cluster):
-    subprocess.run([BINARY, "credentials", "--roles", cluster.credentials], check=True, stdout=subprocess.DEVNULL)
+    subprocess.check_output([BINARY, "credentials", "--roles", cluster.credentials])
     store = f"node store --name store --listen {STORE} --credentials {cluster.credentials}"
     cluster.spawn("store", [*store.split(), "--data-dir", cluster.folder / "store"])
     for step in cluster.start, cluster.wait_for:
