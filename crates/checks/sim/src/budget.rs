@@ -24,6 +24,7 @@ use crate::{Run, defaults, simulate_on, start_lab};
 const COMMIT_INSTRUCTIONS_MAX: u64 = 198_000;
 const MEGABYTE_INSTRUCTIONS_MAX: u64 = 520_000_000;
 
+const LINKS_OPEN_WITHIN: Duration = Duration::from_secs(5);
 const CLIENTS: u64 = 50;
 const COMMITS_EACH: u64 = 100;
 const MEGABYTES: u64 = 4;
@@ -102,6 +103,8 @@ pub fn play(work: Work, dir: PathBuf) -> ! {
         let node_option = NODE_OPTIONS.map(String::from).into();
         let options = lab::Options { node_option, log_disk_limit_mb: 256, ..defaults() };
         let lab = start_lab(&dir.join("lab"), &options, false).await.expect("the cluster starts");
+        // Nodes open some links only in their first seconds. A longer run would count those handshakes as its work.
+        tokio::time::sleep(LINKS_OPEN_WITHIN).await;
         let api = Api::new(&lab.session.client.gateways()[0], lab.session.client.token());
         let (accounts, events) = (api.create("accounts").await, api.create("events").await);
         accounts.run(ACCOUNTS).await;
