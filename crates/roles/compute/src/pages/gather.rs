@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewell_core::ReadClass;
+use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::Leaf;
 
 use super::Pages;
@@ -89,26 +89,42 @@ impl Pages {
     pub(super) async fn gather(self: Arc<Self>, mut leaves: Vec<Leaf>) -> bool {
         leaves.sort_unstable_by_key(|leaf| leaf.page);
         leaves.dedup_by_key(|leaf| leaf.page);
-        let (tip, missing) = {
-            let mut versions = self.versions();
-            let missing = leaves.iter().filter_map(|leaf| Some((leaf.page, versions.want(leaf.page)?)));
-            let missing = Vec::from_iter(missing);
-            (versions.tip(), missing)
-        };
+        let (mut tip, mut missing) = self.missing(&leaves);
         if missing.is_empty() {
             return true;
         }
         self.count_misses(missing.len());
-        let missing = self.recall(tip, missing, |_, _| {}).await;
-        if missing.is_empty() {
-            return true;
+        // The server goes first. While a busy one answers, the clock would drop what had come from the shelf, and the
+        // lock's holder would read that again a page at a time.
+        let unshelved = self.versions().resident().unshelved(&missing);
+        if !unshelved.is_empty() {
+            if !self.fetch_leaves(tip, &unshelved, &leaves).await {
+                return false;
+            }
+            (tip, missing) = self.missing(&leaves);
         }
-        leaves.retain(|leaf| missing.binary_search_by_key(&leaf.page, |version| version.0).is_ok());
+        let mut left = self.recall(tip, missing, |_, _| {}).await;
+        // The cache has no room for those that have come already.
+        left.retain(|&(page, _)| !lists(&unshelved, page));
+        left.is_empty() || self.fetch_leaves(tip, &left, &leaves).await
+    }
+
+    /// The versions at the tip of the leaves that memory lacks.
+    fn missing(&self, leaves: &[Leaf]) -> (Snapshot, Vec<Version>) {
+        let mut versions = self.versions();
+        let missing =
+            Vec::from_iter(leaves.iter().filter_map(|leaf| Some((leaf.page, versions.want(leaf.page)?))));
+        (versions.tip(), missing)
+    }
+
+    /// Fetches some of the leaves from the page server, and has their siblings follow.
+    async fn fetch_leaves(self: &Arc<Self>, tip: Snapshot, missing: &[Version], leaves: &[Leaf]) -> bool {
+        let leaves = Vec::from_iter(leaves.iter().filter(|leaf| lists(missing, leaf.page)).copied());
         let fetches = {
             let mut fetching = self.fetching.lock();
             let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
             let (wanted, pages) =
-                (Self::list(&mut fetching, &missing, ReadClass::Prefetch, room), self.clone());
+                (Self::list(&mut fetching, missing, ReadClass::Prefetch, room), self.clone());
             // The cache takes these pages however many commits go by meanwhile.
             let expected = Vec::from_iter(wanted.iter().map(|((page, _), _)| *page));
             self.versions().resident().expect(&expected);
@@ -130,4 +146,9 @@ impl Pages {
         }
         true
     }
+}
+
+/// The versions are in order of page.
+fn lists(versions: &[Version], page: PageNo) -> bool {
+    versions.binary_search_by_key(&page, |version| version.0).is_ok()
 }

@@ -16,6 +16,7 @@ use tidewell_engine::recycle_page;
 use tidewell_sqlite_file::{INDEX_LEAF, Interior};
 
 use super::budget::Budget;
+use super::fetching::Version;
 use super::shelf::Shelf;
 
 /// What a page costs beyond its image, in the map, the ring and the allocator.
@@ -113,6 +114,11 @@ impl Resident {
 
     pub fn is_shelved(&self, page: PageNo) -> bool {
         self.shelf.as_ref().is_some_and(|shelf| shelf.lock().has(page))
+    }
+
+    pub fn unshelved(&self, versions: &[Version]) -> Vec<Version> {
+        let shelf = self.shelf.as_ref().map(|shelf| shelf.lock());
+        versions.iter().filter(|(page, _)| !shelf.as_ref().is_some_and(|it| it.has(*page))).copied().collect()
     }
 
     /// What the clock could move to the shelf, if there is one.
