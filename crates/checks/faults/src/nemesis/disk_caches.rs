@@ -12,14 +12,15 @@ use crate::check::Promise;
 use crate::client::{Statement, Stream, Transport};
 use crate::lab::{Lab, NodeId};
 use crate::record::{Source, What};
+use crate::workload::query_file;
 use crate::{patiently, sleep_ms};
 
 /// A batch is one commit's rows. The index of the first ones takes 11 MB, and a lab's compute has 8.
 const ROWS_A_BATCH: u64 = 40;
 const FIRST_BATCHES: u64 = 300;
 const KEY_BYTES: usize = 800;
-const COMMITS_A_ROUND: usize = 15;
-const ROUNDS_MAX: usize = 20;
+const COMMITS_A_ROUND: usize = 8;
+const ROUNDS_MAX: usize = 40;
 
 #[derive(Clone, Copy, Debug)]
 enum Mishap {
@@ -147,16 +148,20 @@ impl<'a> Writer<'a> {
         Some(())
     }
 
+    /// By plain SQLite, on an export.
     async fn check(&self) -> Option<()> {
         let key = key_in_sql("id");
         let sql = format!(
             "SELECT json_array((SELECT * FROM pragma_integrity_check), json_group_array(batch) FILTER (WHERE is_whole), count(*))
             FROM (SELECT id / {ROWS_A_BATCH} AS batch, sum(key = {key}) = {ROWS_A_BATCH} AS is_whole FROM t GROUP BY 1)"
         );
-        let Some(answer) = patiently(|| self.run(&sql)).await else {
-            self.lab.session.record.broken(0, Promise::Progress, format!("{} can't be checked", self.name));
+        let export = || async { self.lab.session.client.export(&self.name).await.ok() };
+        let Some((file, position)) = patiently(export).await else {
+            self.lab.session.record.broken(0, Promise::Progress, format!("{} can't be exported", self.name));
             return None;
         };
+        let query = tokio::task::spawn_blocking(move || query_file(&file, position, Statement::new(&sql)));
+        let answer = query.await.unwrap().inspect_err(|error| self.report(format!("gives {error}"))).ok()?;
         let (verdict, whole, count): (String, BTreeSet<u64>, usize) =
             serde_json::from_str(&answer).expect("the statement gives such an array");
         let lost = Vec::from_iter(self.acknowledged.difference(&whole));

@@ -32,6 +32,7 @@ use fastrand::Rng;
 use futures::future::join_all;
 pub use operator::{Operator, Origin, Point};
 use parking_lot::Mutex;
+pub(crate) use session::query_file;
 pub use session::{Database, Session, Style};
 pub use surges::Surge;
 use tokio::sync::Semaphore;

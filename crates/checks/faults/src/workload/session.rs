@@ -396,7 +396,7 @@ pub(super) async fn transaction(
     Ok(Answer { values: values[1..values.len() - 1].into(), header })
 }
 
-pub(super) fn query_file(bytes: &[u8], position: u64, statement: Statement) -> anyhow::Result<String> {
+pub(crate) fn query_file(bytes: &[u8], position: u64, statement: Statement) -> anyhow::Result<String> {
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("export.db");
     std::fs::write(&path, bytes)?;

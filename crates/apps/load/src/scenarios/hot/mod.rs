@@ -210,6 +210,8 @@ pub(super) async fn copies(
         bench.say(format!("importing {template}"));
         let file = Arc::new(tokio::task::spawn_blocking(move || table.file()).await??);
         admin.import_body(&template, reqwest::Body::wrap_stream(file.clone().pieces()), file.bytes).await?;
+        // Or its foothold would be copied during the run, and counted as the writers' reads.
+        admin.suspend(&template, true).await?;
     }
     bench.meet().await?;
     let copy = async |_| {

@@ -1,6 +1,7 @@
 use std::pin::pin;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::DatabaseId;
