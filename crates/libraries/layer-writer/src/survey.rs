@@ -24,7 +24,7 @@ pub struct Trees {
 
 #[derive(Clone)]
 pub(crate) enum Source {
-    Stored(View),
+    Stored(Box<View>),
     Import(Arc<Spool>),
 }
 
@@ -73,7 +73,7 @@ pub fn wants_survey(head: &Head) -> bool {
 pub async fn trees(store: &Store, database: DatabaseId, head: &tidewell_core::HeadRef) -> Result<Trees> {
     let head = Head::open(&store.background(), database, head).await?;
     let view = head.view(head.root.epoch.start.position).await?;
-    Ok(Trees { reader: view.reader.clone(), source: Source::Stored(view) })
+    Ok(Trees { reader: view.reader.clone(), source: Source::Stored(view.into()) })
 }
 
 /// Uploads this settled head's successor, which has the signposts from a survey of the given date.
