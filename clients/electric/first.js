@@ -45,3 +45,5 @@ assert.deepEqual(sorted(todos.values()), [
 ]);
 await todos.cleanup();
 console.log("ok");
+// The client has timers that would keep it for a minute.
+process.exit();

@@ -173,3 +173,5 @@ await manage("DELETE", "keys/login");
 assert.equal((await waiting).status, 401);
 assert.equal((await manage("GET", "databases/shop")).state, "idle");
 console.log("ok");
+// The client has timers that would keep it for a minute.
+process.exit();

@@ -16,12 +16,12 @@ const FETCHED_BYTES_MAX: usize = 32 << 20;
 pub struct Suspects {
     /// In order. Absent if that is all of them.
     pub pages: Option<Vec<u32>>,
-    /// A bit for each, by its number modulo 64, which rules most others out at once.
-    filter: u64,
+    /// A bit for each, by its number modulo 1,024, which rules most others out at once.
+    filter: [u64; 16],
 }
 
 impl Suspects {
-    pub const ALL: Self = Self { pages: None, filter: u64::MAX };
+    pub const ALL: Self = Self { pages: None, filter: [u64::MAX; 16] };
 
     pub fn of(commit: &PastCommit) -> Self {
         let Some(touched) = &commit.touched else { return Self::ALL };
@@ -29,12 +29,14 @@ impl Suspects {
         let mut pages = Vec::from_iter(touched.0.iter().map(|it| it.1).chain(changed));
         pages.sort_unstable();
         pages.dedup();
-        Self { filter: pages.iter().fold(0, |filter, page| filter | 1 << (page % 64)), pages: Some(pages) }
+        let mut filter = [0; 16];
+        pages.iter().for_each(|page| filter[*page as usize / 64 % 16] |= 1 << (page % 64));
+        Self { filter, pages: Some(pages) }
     }
 
     #[inline(always)]
     pub fn has(&self, page: u32) -> bool {
-        self.filter >> (page % 64) & 1 == 1
+        self.filter[page as usize / 64 % 16] >> (page % 64) & 1 == 1
             && self.pages.as_ref().is_none_or(|it| it.binary_search(&page).is_ok())
     }
 }
@@ -103,6 +105,7 @@ impl Comparison {
     fn skip_what_is_shared(&mut self, suspects: &Suspects) -> Result<(), Error> {
         loop {
             self.old.skip_shared_children(&mut self.new, |child| suspects.has(child));
+            self.old.skip_shared_rows(&mut self.new, |chain| suspects.has(chain));
             let is_shared = match (self.old.front()?, self.new.front()?) {
                 (Front::Tree(old), Front::Tree(new)) => old == new && !suspects.has(old),
                 (Front::Row(old), Front::Row(new)) => {

@@ -31,6 +31,7 @@ mod walk;
 
 pub use history::{Error, History};
 pub use json::Transactions;
+pub use pages::Known;
 pub use read::{Change, Place, Sink, Wanted, read};
 pub use rows::Rows;
 pub use schema::Definitions;

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -11,13 +12,21 @@ use tidewell_core::{Content, PageChange, PageNo, PastCommit, Position};
 
 use crate::history::{Error, History};
 
-/// Past this, all images are dropped.
+/// For a reader that is given no other limit.
 const HELD_BYTES_MAX: usize = 12 << 20;
 const FETCH_BYTES_MAX: usize = 4 << 20;
 
 pub struct Pages<'h, H> {
     pub history: &'h H,
+    known: &'h mut Known,
+    pub fetched_bytes: usize,
+}
+
+/// What a reader has fetched and made. A reader that goes on from its place, in the same history, can start with that.
+pub struct Known {
     base: Position,
+    /// The run that follows the base.
+    commits: Arc<[PastCommit]>,
     /// At the base, and after each commit.
     page_counts: Vec<u32>,
     /// The oldest first. Each page's first is the base's.
@@ -25,7 +34,42 @@ pub struct Pages<'h, H> {
     /// The one commit may have changed any page.
     may_all_differ: bool,
     held_bytes: usize,
-    pub fetched_bytes: usize,
+    /// Past this, images are dropped.
+    held_bytes_max: usize,
+}
+
+impl Default for Known {
+    fn default() -> Self {
+        let (commits, page_counts, versions) = Default::default();
+        Self {
+            base: Position(0),
+            commits,
+            page_counts,
+            versions,
+            may_all_differ: false,
+            held_bytes: 0,
+            held_bytes_max: HELD_BYTES_MAX,
+        }
+    }
+}
+
+impl Known {
+    pub fn set_room(&mut self, bytes: usize) {
+        self.held_bytes_max = bytes;
+    }
+
+    pub(crate) fn covers(&self, at: Position) -> bool {
+        (self.base.0..self.base.0 + self.page_counts.len() as u64).contains(&at.0)
+    }
+
+    pub(crate) fn start_at(&mut self, base: Position, page_count: u32) {
+        *self = Self {
+            base,
+            page_counts: vec![page_count],
+            held_bytes_max: self.held_bytes_max,
+            ..Self::default()
+        };
+    }
 }
 
 struct Version {
@@ -46,24 +90,31 @@ fn index_at(versions: &[Version], at: Position) -> usize {
 }
 
 impl<'h, H: History> Pages<'h, H> {
-    pub fn new(history: &'h H, base: Position, page_count: u32) -> Self {
-        let (page_counts, versions) = (vec![page_count], FxHashMap::default());
-        Self { history, base, page_counts, versions, may_all_differ: false, held_bytes: 0, fetched_bytes: 0 }
+    pub fn new(history: &'h H, known: &'h mut Known) -> Self {
+        Self { history, known, fetched_bytes: 0 }
+    }
+
+    /// The run of commits, and how many of them lead to this position.
+    pub fn run_at(&self, at: Position) -> (Arc<[PastCommit]>, usize) {
+        (self.known.commits.clone(), (at.0 - self.known.base.0) as usize)
     }
 
     /// Makes the last position the base, and adds the commits that follow it.
-    pub fn go_on(&mut self, commits: &[PastCommit]) {
-        let base = Position(self.base.0 + self.page_counts.len() as u64 - 1);
-        (self.base, self.may_all_differ) = (base, false);
-        self.page_counts.drain(..self.page_counts.len() - 1);
-        self.versions.retain(|_, versions| {
+    pub fn go_on(&mut self, commits: Arc<[PastCommit]>) {
+        self.known.commits = commits.clone();
+        let base = Position(self.known.base.0 + self.known.page_counts.len() as u64 - 1);
+        (self.known.base, self.known.may_all_differ) = (base, false);
+        self.known.page_counts.drain(..self.known.page_counts.len() - 1);
+        self.known.versions.retain(|_, versions| {
             let image = versions.pop().and_then(|last| last.image);
-            *versions = vec![Version { image, ..Version::fetched_at(base) }];
+            versions.clear();
+            versions.shrink_to(4);
+            versions.push(Version { image, ..Version::fetched_at(base) });
             versions[0].image.is_some()
         });
-        self.held_bytes = self.versions.len() * self.history.page_size().bytes();
-        for (since, commit) in (base.0 + 1..).map(Position).zip(commits) {
-            self.page_counts.push(commit.page_count);
+        self.known.held_bytes = self.known.versions.len() * self.history.page_size().bytes();
+        for (since, commit) in (base.0 + 1..).map(Position).zip(&*commits) {
+            self.known.page_counts.push(commit.page_count);
             match (&commit.changes, &commit.touched) {
                 (Some(changes), _) => changes.iter().for_each(|change| {
                     self.versions_of(change.page.0).push(Version {
@@ -79,21 +130,24 @@ impl<'h, H: History> Pages<'h, H> {
                         .for_each(|&(_, page)| self.versions_of(page).push(Version::fetched_at(since)));
                 }
                 (None, None) => {
-                    self.versions.values_mut().for_each(|versions| versions.push(Version::fetched_at(since)));
-                    self.may_all_differ = true;
+                    self.known
+                        .versions
+                        .values_mut()
+                        .for_each(|versions| versions.push(Version::fetched_at(since)));
+                    self.known.may_all_differ = true;
                 }
             }
         }
     }
 
     fn versions_of(&mut self, page: u32) -> &mut Vec<Version> {
-        let last = Position(self.base.0 + u64::from(self.may_all_differ));
-        let unknown = || (self.base.0..=last.0).map(Position).map(Version::fetched_at).collect();
-        self.versions.entry(page).or_insert_with(unknown)
+        let last = Position(self.known.base.0 + u64::from(self.known.may_all_differ));
+        let unknown = || (self.known.base.0..=last.0).map(Position).map(Version::fetched_at).collect();
+        self.known.versions.entry(page).or_insert_with(unknown)
     }
 
     pub fn page_count(&self, at: Position) -> u32 {
-        self.page_counts[(at.0 - self.base.0) as usize]
+        self.known.page_counts[(at.0 - self.known.base.0) as usize]
     }
 
     fn exists(&self, page: u32, at: Position) -> bool {
@@ -101,7 +155,7 @@ impl<'h, H: History> Pages<'h, H> {
     }
 
     fn held(&self, page: u32, at: Position) -> Option<&Bytes> {
-        let versions = self.versions.get(&page)?;
+        let versions = self.known.versions.get(&page)?;
         versions[index_at(versions, at)].image.as_ref()
     }
 
@@ -152,15 +206,41 @@ impl<'h, H: History> Pages<'h, H> {
         let index = index_at(versions, at);
         versions[index].image = Some(image);
         if index.checked_sub(2).and_then(|earlier| versions[earlier].image.take()).is_none() {
-            self.held_bytes += bytes;
+            self.known.held_bytes += bytes;
         }
     }
 
-    fn stay_small(&mut self) {
-        if self.held_bytes > HELD_BYTES_MAX {
-            self.versions.values_mut().flatten().for_each(|version| version.image = None);
-            self.held_bytes = 0;
+    /// Drops the images that a commit has replaced, once it has been read. Their blocks are then used again while they are warm.
+    pub fn pass(&mut self, commit: &PastCommit, at: Position) {
+        for change in commit.changes.iter().flatten() {
+            let versions = self.versions_of(change.page.0);
+            let index = index_at(versions, at);
+            if let [.., Version { image: old, .. }, Version { image: Some(_), .. }] = &mut versions[..=index]
+                && let Some(old) = old.take()
+            {
+                self.known.held_bytes = self.known.held_bytes.saturating_sub(old.len());
+            }
         }
+    }
+
+    /// Drops all but each page's newest image, and those too unless that has made room.
+    fn stay_small(&mut self) {
+        let Known { versions, held_bytes, held_bytes_max, .. } = self.known;
+        if held_bytes <= held_bytes_max {
+            return;
+        }
+        let pages = versions.values().filter(|it| it.iter().any(|version| version.image.is_some())).count();
+        let newest_bytes = pages * self.history.page_size().bytes();
+        let kept = usize::from(newest_bytes <= *held_bytes_max / 4 * 3);
+        for versions in versions.values_mut() {
+            versions
+                .iter_mut()
+                .rev()
+                .filter(|it| it.image.is_some())
+                .skip(kept)
+                .for_each(|it| it.image = None);
+        }
+        *held_bytes = kept * newest_bytes;
     }
 
     pub async fn get(&mut self, page: u32, at: Position) -> Result<Bytes, H::Error> {
@@ -174,7 +254,7 @@ impl<'h, H: History> Pages<'h, H> {
                 return Err(Error::Damaged(format!("it has no page {page} at position {at}")).into());
             }
             self.versions_of(page);
-            let versions = &self.versions[&page];
+            let versions = &self.known.versions[&page];
             let Version { since, change, image } = &versions[index_at(versions, at)];
             match change {
                 _ if image.is_some() => drop(needed.pop()),

@@ -10,7 +10,7 @@ use tidewell_core::{PastCommit, Position, Timestamp};
 
 use crate::compare::{Comparison, Found, Suspects, is_tired};
 use crate::history::{Error, History};
-use crate::pages::Pages;
+use crate::pages::{Known, Pages};
 use crate::schema::{Definitions, SCHEMA_ROOT, Schema};
 use crate::table::{Row, Table};
 use crate::walk::{Entry, Front, Walk};
@@ -107,12 +107,13 @@ impl Place {
 }
 
 /// Reads on from a place, or else from a snapshot, until the sink is full or all is read. It may stop sooner, but not
-/// before it has got somewhere.
+/// before it has got somewhere. `known` is new, or what a read of this history has left.
 pub async fn read<H: History>(
     history: &H,
     definitions: &Definitions,
     wanted: &Wanted<'_>,
     from: Option<Place>,
+    known: &mut Known,
     sink: &mut impl Sink,
 ) -> Result<Place, H::Error> {
     let base = from.as_ref().map_or(wanted.to, Place::oldest_needed);
@@ -121,12 +122,19 @@ pub async fn read<H: History>(
     }) {
         return Err(Error::NoSuchPlace.into());
     }
-    let (page_count, committed_at) = history.describe(base).await?;
-    let mut pages = Pages::new(history, base, page_count);
+    let mut run_bytes = RUN_BYTES[usize::from(known.covers(base))];
+    let place = match from {
+        Some(place) if known.covers(base) => place,
+        _ => {
+            let (page_count, committed_at) = history.describe(base).await?;
+            known.start_at(base, page_count);
+            let snapshot = Part { is_snapshot: true, ..Part::default() };
+            from.unwrap_or(Place { position: base, committed_at, part: Some(snapshot) })
+        }
+    };
+    let mut pages = Pages::new(history, known);
     let mut schema = Arc::new(Schema::at(&mut pages, base, definitions, wanted.tables).await?);
     schema.tables.iter().for_each(|(_, table)| sink.start(table));
-    let snapshot = Part { is_snapshot: true, ..Part::default() };
-    let place = from.unwrap_or(Place { position: base, committed_at, part: Some(snapshot) });
     let mut reader = Reader { pages, sink, place, is_open: false };
     if reader.place.is_in_snapshot() {
         reader.open();
@@ -134,11 +142,15 @@ pub async fn read<H: History>(
             return Ok(reader.place);
         }
     }
-    let (mut position, mut run_bytes) = (base, RUN_BYTES[0]);
+    let mut position = base;
     while position < wanted.to && !(position > base && reader.should_stop()) {
-        let commits = history.commits(position, wanted.to, run_bytes).await?;
-        run_bytes = RUN_BYTES[1].min(2 * run_bytes);
-        reader.pages.go_on(&commits);
+        let (run, passed) = reader.pages.run_at(position);
+        if passed == run.len() {
+            reader.pages.go_on(history.commits(position, wanted.to, run_bytes).await?.into());
+            run_bytes = RUN_BYTES[1].min(2 * run_bytes);
+        }
+        let (run, passed) = reader.pages.run_at(position);
+        let commits = &run[passed..run.len().min(passed + (wanted.to.0 - position.0) as usize)];
         let mut prefetched = 0;
         for (number, commit) in commits.iter().enumerate() {
             if reader.sink.is_full() || position > base && reader.should_stop() {
@@ -157,6 +169,7 @@ pub async fn read<H: History>(
             if !reader.transaction([&old, &schema], &Suspects::of(commit)).await? {
                 return Ok(reader.place);
             }
+            reader.pages.pass(commit, position);
         }
     }
     Ok(reader.place)

@@ -103,9 +103,32 @@ impl Walk {
         };
         let (a_image, b_image) = (&a.image[..], &b.image[..]);
         // The last is left for `advance`, which then leaves the page.
+        if std::ptr::eq(a_image, b_image) && a.step == b.step {
+            let is_plain = |step: &usize| a.layout.child(a_image, *step).is_some_and(|it| !is_suspect(it));
+            a.step += (a.step..a.steps - 1).take_while(is_plain).count();
+            b.step = a.step;
+            return;
+        }
         let is_shared = |&(in_a, in_b): &(usize, usize)| {
             let child = a.layout.child(a_image, in_a);
             child == b.layout.child(b_image, in_b) && child.is_some_and(|child| !is_suspect(child))
+        };
+        let count = (a.step..a.steps - 1).zip(b.step..b.steps - 1).take_while(is_shared).count();
+        (a.step, b.step) = (a.step + count, b.step + count);
+    }
+
+    /// Steps both walks over the rows that their leaves share, unless one's overflow chain `is_suspect`.
+    pub fn skip_shared_rows(&mut self, other: &mut Self, is_suspect: impl Fn(u32) -> bool) {
+        let [Some(a), Some(b)] =
+            [self, other].map(|walk| walk.frames.last_mut().filter(|it| it.layout.is_leaf))
+        else {
+            return;
+        };
+        let (a_image, b_image) = (&a.image[..], &b.image[..]);
+        let is_shared = |&(in_a, in_b): &(usize, usize)| {
+            let cell = a.layout.cell(a_image, in_a);
+            let chain = cell.as_ref().and_then(|it| it.payload.as_ref()).map(|it| it.first_overflow);
+            chain.is_some_and(|it| it == 0 || !is_suspect(it)) && cell == b.layout.cell(b_image, in_b)
         };
         let count = (a.step..a.steps - 1).zip(b.step..b.steps - 1).take_while(is_shared).count();
         (a.step, b.step) = (a.step + count, b.step + count);

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tidewell_core::{Position, Timestamp};
 use tidewell_faults::client::mirror::{self, Mirror};
-use tidewell_feed::{Definitions, Place, Transactions, Wanted, read};
+use tidewell_feed::{Definitions, Known, Place, Transactions, Wanted, read};
 
 use crate::host::{Host, run, stream};
 
@@ -19,19 +19,34 @@ struct Consumer<'a> {
     host: &'a Host,
     definitions: Definitions,
     place: Option<Place>,
+    known: Known,
     mirror: Mirror,
 }
 
 impl<'a> Consumer<'a> {
     fn new(host: &'a Host) -> Self {
-        Self { host, definitions: Definitions::default(), place: None, mirror: Mirror::default() }
+        Self {
+            host,
+            definitions: Definitions::default(),
+            place: None,
+            known: Known::default(),
+            mirror: Mirror::default(),
+        }
     }
 
     /// One call's transactions. Each whole one is compared with the database, and so is the position that is reached.
     async fn ask(&mut self, to: Position, limit: usize) -> Vec<Value> {
         let (mut sink, wanted) = (Transactions::new(limit, Timestamp(1)), Wanted { tables: None, to });
         let from = self.place.take();
-        let place = read(self.host, &self.definitions, &wanted, from.clone(), &mut sink).await.unwrap();
+        // Some calls go to another gateway, and some have little room.
+        match (limit as u64 + to.0) % 5 {
+            0 => self.known = Known::default(),
+            1 => self.known.set_room(64 << 10),
+            _ => {}
+        }
+        let place = read(self.host, &self.definitions, &wanted, from.clone(), &mut self.known, &mut sink)
+            .await
+            .unwrap();
         assert_ne!(Some(&place), from.as_ref(), "a call got nowhere");
         let all = mirror::parse(&[b"[", &sink.json[..], b"]"].concat()).unwrap().as_array().unwrap().clone();
         assert!(all.iter().map(|it| it["changes"].as_array().unwrap().len()).sum::<usize>() <= limit);

@@ -1,4 +1,4 @@
-//! Serves a connection without hyper, for as long as its requests are [plain](super::plain).
+//! Serves a connection without hyper, for as long as its requests are [plain](super::plain), or [polls](super::polls).
 //!
 //! With hundreds of connections taking turns, a request's cost is mostly the cold memory that it touches. Here that is
 //! one allocation for the request and one for the answer, and an idle connection holds no buffer. At the first other
@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::Write;
 use std::mem::{self, MaybeUninit};
@@ -14,16 +15,18 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
+use axum::http::{Request, header};
 use axum::response::Response;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use tidewell_core::activity::RequestId;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::plain::{self, Plain, Sorted};
-use super::{IDLE_TIME_MAX, Place};
+use super::{IDLE_TIME_MAX, Place, polls};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
 use crate::routing::Meant;
@@ -50,12 +53,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         gateway: &'a Arc<Gateway>,
         place: &'a Place,
         socket: &'a mut S,
+        answer_poll: impl Fn(Request<Body>) -> BoxFuture<'a, Result<Response, Infallible>>,
     ) -> Option<(Vec<u8>, Meant)> {
         let mut this = Self { gateway, place, socket, received: Vec::new(), reads: VecDeque::new() };
         // A token of its own, since each look at one takes its lock.
         let stopping = gateway.stopping.child_token();
         let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));
-        loop {
+        'requests: loop {
             if this.received.is_empty() {
                 tokio::select! {
                     biased;
@@ -68,7 +72,19 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             let mut request = loop {
                 match plain::sort(&this.received, &gateway.options.domain) {
                     Sorted::Plain(request) => break request,
-                    Sorted::Other => return Some((this.received, meant)),
+                    Sorted::Other => {
+                        let Some((answer, end)) =
+                            polls::parse(&this.received, meant).map(|it| (answer_poll(it.0), it.1))
+                        else {
+                            return Some((this.received, meant));
+                        };
+                        this.take(end);
+                        if !Box::pin(this.await_poll(answer, || stopping.is_cancelled())).await? {
+                            break 'requests;
+                        }
+                        idle.as_mut().reset(Instant::now() + IDLE_TIME_MAX);
+                        continue 'requests;
+                    }
                     Sorted::Unfinished => {
                         let deadline = *deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
                         // Even if the client has gone, since a request that was cut short ends its transaction.
@@ -110,15 +126,36 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
         pending().await
     }
 
-    /// Gives whether the connection is kept.
-    async fn answer(&mut self, request: Plain, is_stopping: impl Fn() -> bool) -> Option<bool> {
-        let Plain { address, endpoint, min_position, token, body } = request;
-        let next = self.received.split_off(body.end);
+    /// Takes a request's bytes from those received.
+    #[inline]
+    fn take(&mut self, length: usize) -> Vec<u8> {
+        let next = self.received.split_off(length);
         self.reads.retain_mut(|(_, end)| {
-            *end = end.saturating_sub(body.end);
+            *end = end.saturating_sub(length);
             *end > 0
         });
-        let bytes = Bytes::from(mem::replace(&mut self.received, next));
+        mem::replace(&mut self.received, next)
+    }
+
+    /// Gives whether the connection is kept.
+    async fn await_poll(
+        &mut self,
+        answer: BoxFuture<'_, Result<Response, Infallible>>,
+        is_stopping: impl Fn() -> bool,
+    ) -> Option<bool> {
+        let Ok(response) = tokio::select! {
+            biased;
+            response = answer => response,
+            () = self.gone() => return None,
+        };
+        let is_kept = !is_stopping();
+        Box::pin(self.respond(response, is_kept)).await.map(|()| is_kept)
+    }
+
+    /// Likewise.
+    async fn answer(&mut self, request: Plain, is_stopping: impl Fn() -> bool) -> Option<bool> {
+        let Plain { address, endpoint, min_position, token, body } = request;
+        let bytes = Bytes::from(self.take(body.end));
         let (gateway, place) = (self.gateway, self.place);
         let token = str::from_utf8(&bytes[token]).expect("it was read as text");
         let body = bytes.slice(body);
@@ -157,7 +194,9 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
 
     /// Writes a failure, or an answer in parts. One that breaks off gets no final chunk.
     async fn respond(&mut self, response: Response, is_kept: bool) -> Option<()> {
-        let (head, mut body) = response.into_parts();
+        let (mut head, mut body) = response.into_parts();
+        let stated =
+            head.headers.remove(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
         let mut out = format!("HTTP/1.1 {}\r\n", head.status).into_bytes();
         for (name, value) in &head.headers {
             let mut previous = b'-';
@@ -167,7 +206,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             }));
             out.extend([b": ", value.as_bytes(), b"\r\n"].concat());
         }
-        let length = body.size_hint().exact();
+        let length = body.size_hint().exact().or(stated);
         _ = match length {
             Some(length) => write!(out, "Content-Length: {length}\r\n"),
             None => write!(out, "Transfer-Encoding: chunked\r\n"),
@@ -179,8 +218,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
             () = self.gone() => return None,
         } {
             let part = frame.ok()?.into_data().ok()?;
-            if length.is_some() {
+            if length.is_some() && part.len() <= READ_BYTES {
                 out.extend_from_slice(&part);
+                continue;
+            } else if length.is_some() {
+                // It isn't copied, so it counts against its budget until the client has taken it.
+                self.send(&mut out).await?;
+                self.socket.write_all(&part).await.ok()?;
             } else if !part.is_empty() {
                 _ = write!(out, "{:X}\r\n", part.len());
                 out.extend_from_slice(&part);

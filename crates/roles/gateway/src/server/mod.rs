@@ -5,6 +5,7 @@ mod direct;
 mod origins;
 mod places;
 mod plain;
+mod polls;
 mod review;
 mod socket;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -127,7 +129,10 @@ impl Site {
 
     async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) {
         // Each is boxed, so that a connection keeps no room for the other.
-        if let Some((received, meant)) = Box::pin(Direct::serve(&self.gateway, place, &mut socket)).await {
+        let answer_poll = |request| self.answer(request, place).boxed();
+        if let Some((received, meant)) =
+            Box::pin(Direct::serve(&self.gateway, place, &mut socket, answer_poll)).await
+        {
             let (reader, writer) = tokio::io::split(socket);
             let socket = tokio::io::join(Cursor::new(received).chain(reader), writer);
             Box::pin(self.serve_with_hyper(socket, place, meant)).await;
@@ -139,7 +144,7 @@ impl Site {
         let first = parking_lot::Mutex::new(Some(first));
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(first.lock().take().unwrap_or_else(Meant::now));
-            self.answer(request, place)
+            self.answer(request.map(Body::new), place)
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -158,7 +163,7 @@ impl Site {
     }
 
     /// Dropped, with whatever it waits for, if the client closes the connection.
-    async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Result<Response, Infallible> {
+    async fn answer(&self, request: Request<Body>, place: &Arc<Place>) -> Result<Response, Infallible> {
         let has_chunks = request.version() > Version::HTTP_10;
         let from_browser = request.headers().contains_key(header::ORIGIN);
         // The limit on hyper's buffer bounds memory, but lets a head that is somewhat longer through.
@@ -170,14 +175,14 @@ impl Site {
         } else if request.method() == Method::OPTIONS {
             preflight(&request)
         } else if request.headers().get_all(ENCRYPTION_KEY).iter().any(|key| !key.is_empty()) {
-            drop(Lingering::new(Body::new(request.into_body())));
+            drop(Lingering::new(request.into_body()));
             let why = "a database can't be encrypted with a key of its own, so this request did not run. Remove \
                 remoteEncryptionKey, and encrypt values before you store them";
             Failure::bad_request(why).into_response()
         } else if let Some(address) = sql::Address::of(&request) {
             sql::answer(&self.gateway, place, address, request).await
         } else {
-            Box::pin(self.manage(request.map(Body::new), place)).await?
+            Box::pin(self.manage(request, place)).await?
         };
         place.must_reset.store(!has_chunks && response.body().size_hint().exact().is_none(), Relaxed);
         // Any origin may call: authority comes from the bearer token alone, never from a cookie.
@@ -216,7 +221,7 @@ impl Site {
     }
 }
 
-fn preflight(request: &Request<Incoming>) -> Response {
+fn preflight(request: &Request<Body>) -> Response {
     let asked = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS).cloned();
     let usual = HeaderValue::from_static("authorization, content-type");
     let headers = [

@@ -45,11 +45,16 @@ impl Endpoint {
     pub fn ignores(self, query: &str) -> bool {
         match self {
             Self::Health | Self::Version | Self::Probe | Self::MissingSlash | Self::Unknown => false,
-            Self::Sync(sync::Endpoint::Changes | sync::Endpoint::Shape) => false,
+            _ if self.is_feed() => false,
             // A dump always keeps rowids.
             Self::Dump if matches!(query, "preserve_row_ids=true" | "preserve_row_ids=false") => false,
             _ => !query.is_empty(),
         }
+    }
+
+    /// Whether it gives changed rows.
+    pub fn is_feed(self) -> bool {
+        matches!(self, Self::Sync(sync::Endpoint::Changes | sync::Endpoint::Shape))
     }
 
     /// What a compute calls it, if computes speak it.

@@ -10,7 +10,6 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use hyper::body::Incoming;
 use tidewell_core::Position;
 use tidewell_core::activity::RequestId;
 use tidewell_hrana::Manner;
@@ -26,6 +25,7 @@ use super::{
     caller, departures, dump, first_api, first_push, hang_ups, mark, protobuf, python, socket, spare,
     stranded,
 };
+use crate::api::sync;
 use crate::auth::{Grant, bearer};
 use crate::body::{Allowance, Lingering, Payer, SMALL_BYTES, SQL_BYTES_MAX, Unread, chew};
 use crate::failure::{Failure, Result};
@@ -48,10 +48,10 @@ pub async fn answer(
     gateway: &Arc<Gateway>,
     place: &Arc<Place>,
     mut address: Address,
-    request: Request<Incoming>,
+    request: Request<Body>,
 ) -> Response {
-    let (head, body) = request.into_parts();
-    let body = Lingering::new(Body::new(body));
+    let (mut head, body) = request.into_parts();
+    let body = Lingering::new(body);
     address.complete(
         |name| head.headers.get(name).map(HeaderValue::as_bytes),
         head.headers.keys().map(HeaderName::as_str),
@@ -68,7 +68,10 @@ pub async fn answer(
             Box::pin(socket::upgrade(gateway, place.clone(), address, head)).await
         }
         Endpoint::Sync(endpoint) => {
-            Box::pin(crate::api::sync::answer(gateway, place, (&address, endpoint), &head, body)).await
+            if address.endpoint.is_feed() {
+                keep_only_token_and_uri(&mut head);
+            }
+            Box::pin(sync::answer(gateway, place, (&address, endpoint), &head, body)).await
         }
         Endpoint::Probe => Ok("Tidewell speaks this version of the libSQL protocol.\n".into_response()),
         Endpoint::Health if gateway.is_draining() => {
@@ -95,6 +98,14 @@ pub async fn answer(
         _ => Box::pin(post(gateway, id, place, &address, &head, body)).await,
     };
     identified(id, outcome.inspect_err(|failure| gateway.metrics.failed(failure)))
+}
+
+/// A head lies in the connection's buffer, so a long poll that held it would make hyper take a second one.
+fn keep_only_token_and_uri(head: &mut Parts) {
+    let token =
+        head.headers.get(header::AUTHORIZATION).and_then(|it| HeaderValue::from_bytes(it.as_bytes()).ok());
+    head.headers = token.into_iter().map(|it| (header::AUTHORIZATION, it)).collect();
+    head.uri = head.uri.to_string().parse().expect("it has been parsed before");
 }
 
 pub fn identified(id: RequestId, outcome: Result<Response>) -> Response {

@@ -149,15 +149,19 @@ async fn serve(
     if endpoint == Endpoint::Changes {
         return puller.changes(&head.uri).await;
     }
-    let row = Box::pin(puller.row()).await?;
-    match endpoint {
-        Endpoint::Info => Box::pin(puller.info(row)).await,
-        Endpoint::Export { generation } => Box::pin(puller.export(row, generation)).await,
-        Endpoint::Frames { generation, first, end } if head.method == method => {
-            Box::pin(puller.frames(row, generation, first..end)).await
+    // Boxed, so that a long poll keeps no room for a row.
+    Box::pin(async {
+        let row = puller.row().await?;
+        match endpoint {
+            Endpoint::Info => Box::pin(puller.info(row)).await,
+            Endpoint::Export { generation } => Box::pin(puller.export(row, generation)).await,
+            Endpoint::Frames { generation, first, end } if head.method == method => {
+                Box::pin(puller.frames(row, generation, first..end)).await
+            }
+            _ => Err(frames::refusal_of_push()),
         }
-        _ => Err(frames::refusal_of_push()),
-    }
+    })
+    .await
 }
 
 fn no_grpc() -> Response {

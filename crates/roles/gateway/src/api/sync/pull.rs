@@ -88,7 +88,7 @@ impl Puller<'_> {
         let (tip, poll) = match held.filter(|_| wanted.is_none() && *wait_ms > 0 && was_muted == is_muted) {
             Some(held) => {
                 let patience = Duration::from_millis((*wait_ms).into()).min(POLL_TIME_MAX);
-                self.await_tip(row, patience, |tip| !held.is_at(tip))
+                self.await_tip(&row, patience, |tip| !held.is_at(tip))
                     .await
                     .map(|(tip, poll)| (tip, Some(poll)))?
             }

@@ -74,17 +74,21 @@ impl Puller<'_> {
     /// A tip from after this call: the first that `is_news`, or the last within `patience`.
     pub(super) async fn await_tip(
         self,
-        row: Row,
+        row: &Row,
         patience: Duration,
         is_news: impl Fn(&Tip) -> bool,
     ) -> Result<(Arc<Tip>, Poll)> {
-        Box::pin(self.gateway.require_readable(self.grant, &row)).await?;
+        Box::pin(self.gateway.require_readable(self.grant, row)).await?;
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
         let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
         let mut resolved = row.version;
         match is_new {
-            true => gateway.node.network.executor().spawn(keep(gateway.clone(), watch.clone(), row)),
+            true => gateway.node.network.executor().spawn(keep(
+                gateway.clone(),
+                watch.clone(),
+                row.clone().into(),
+            )),
             false => watch.look_wanted.notify_one(),
         }
         let look =
@@ -94,7 +98,8 @@ impl Puller<'_> {
         loop {
             let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
             // A watch follows an id, but a request reaches only the database that has its name.
-            if tip.row.version > resolved && Box::pin(gateway.routes.row(self.to)).await?.id != tip.row.id {
+            let id_by_name = async || gateway.routes.row(self.to).await.map(|row| row.id);
+            if tip.row.version > resolved && Box::pin(id_by_name()).await? != tip.row.id {
                 return Err(foreign_copy());
             }
             resolved = tip.row.version;
@@ -108,7 +113,7 @@ impl Puller<'_> {
 }
 
 /// Runs until no poll is left.
-async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, row: Row) {
+async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, row: Box<Row>) {
     let mut word = std::pin::pin!(Fuse::terminated());
     let (mut version, mut told) = (0, None);
     loop {

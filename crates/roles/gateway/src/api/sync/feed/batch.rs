@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::leftovers::Leftovers;
 use crate::api::sync::Tip;
 use crate::api::sync::sharing::{Shared, Sharing};
 use crate::api::sync::source::Source;
@@ -40,7 +41,7 @@ const ALL_CACHES_BYTES_MAX: usize = 2 << 30;
 /// For a consumer that has more to read.
 const CACHE_LINGERS: Duration = Duration::from_secs(2);
 /// A page server works on several calls at once.
-const PAGES_A_CALL: usize = 128;
+const PAGES_A_CALL: usize = 32;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Asked {
@@ -82,6 +83,7 @@ pub struct Feeds {
     row_bytes: Shares,
     caches: Sharing<CacheKey, Cache>,
     cache_bytes: Shares,
+    leftovers: Leftovers,
 }
 
 impl Default for Feeds {
@@ -93,6 +95,7 @@ impl Default for Feeds {
             batches: Sharing::default(),
             definitions: Definitions::default(),
             caches: Sharing::default(),
+            leftovers: Leftovers::default(),
             reads,
             filters,
             held_bytes,
@@ -151,28 +154,35 @@ impl Gateway {
     }
 
     async fn read_batch(&self, row: &Row, to: Position, asked: &Asked) -> Result<Batch> {
-        let Feeds { definitions, reads, .. } = &self.copies.feeds;
+        let Feeds { definitions, reads, leftovers, .. } = &self.copies.feeds;
         let cache = self.cache_for_changes(row).await?;
         let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
         let turn = self.turn(reads.of(tenant_of(row)), "reads of changed rows").await?;
         let past =
             Past { gateway: self, row, source: self.source_with(row, store).await?, room: Mutex::default() };
         let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
+        let mut left = leftovers.take(row, tenant_of(row), from.as_ref());
         let (content, place) = if asked.is_for_shapes {
             let mut rows = Rows::new(asked.limit as usize, Place::snapshot(from.as_ref(), to));
-            let place = tidewell_feed::read(&past, definitions, &wanted, from, &mut rows).await?;
+            let place =
+                tidewell_feed::read(&past, definitions, &wanted, from, &mut left.known, &mut rows).await?;
             drop(past);
             let room = self.room_in(&self.copies.feeds.row_bytes, row, rows.bytes).await?;
             (Content::Rows(Arc::new((rows, room))), place)
         } else {
             let mut transactions =
                 Transactions::new(asked.limit as usize, row.extras.made_at.unwrap_or(row.id.time()));
-            let place = tidewell_feed::read(&past, definitions, &wanted, from, &mut transactions).await?;
+            let place =
+                tidewell_feed::read(&past, definitions, &wanted, from, &mut left.known, &mut transactions)
+                    .await?;
             let Transactions { json, first_at, .. } = transactions;
             // A large answer keeps its row's room, or else each read in turn could make one, and then wait with it in hand.
             let kept = past.room.into_inner().filter(|_| json.len() > USUAL_ANSWER_BYTES_MAX);
             (Content::Transactions(self.hold_answer(row, json, kept.map(|it| it.1)).await?, first_at), place)
         };
+        if !place.is_at(to) {
+            leftovers.keep(row, &place, left);
+        }
         if let Some(cache) = cache.clone().filter(|_| !place.is_at(to)) {
             tokio::spawn(async move {
                 sleep(CACHE_LINGERS).await;

@@ -5,6 +5,7 @@
 
 mod batch;
 mod cursor;
+mod leftovers;
 mod shape;
 
 use std::sync::Arc;
@@ -167,7 +168,7 @@ impl Puller<'_> {
     /// The first tip that differs from this one, or the last within `patience`.
     async fn later_tip(self, tip: &Tip, patience: Duration) -> Result<Arc<Tip>> {
         let state = |tip: &Tip| (tip.newest, tip.row.history(), tip.row.settings.feed);
-        match self.await_tip(tip.row.clone(), patience, |later| state(later) != state(tip)).await {
+        match self.await_tip(&tip.row, patience, |later| state(later) != state(tip)).await {
             Ok((later, _)) => Ok(later),
             // Another database may have its name now, as after a reset.
             Err(failure)
