@@ -85,6 +85,33 @@ I tried the crate `parquet` without Arrow. It still brings eight crates, and tur
 - Boxing the steps around a wait saved 26 KB.
 - Stepping over shared children in a loop of its own showed no gain, though the profile had put those steps first. So the time for commits of one row is probably spent waiting for the page server, and not in the gateway. Each call fetches every page that it needs afresh, and a call of any size takes 8 ms or more. Keeping a consumer's pages from one call to the next is the thing to try.
 
+## Catching up, and waiting
+
+The guess above was half right. At a limit of 1,000, a commit of one row cost the page server 18 µs and the gateway 25, one after the other, and a call began with about eleven round trips.
+
+| change, each on top of the last | commits of one row a second, at a limit of 1,000 and of 10,000 | µs a commit, page server and gateway |
+| --- | --- | --- |
+| before | 18,000 to 26,000, and 13,000 to 17,000 | 18 and 25 |
+| a read leaves its pages and its run of commits for 2 s, under its place; fetches go in calls of 32 pages | 29,000 to 34,000, and 23,000 | 7 and 22 |
+| a read has 48 MB from its start, drops a page's old image after each commit, and steps over shared rows in a loop of its own | 35,000 to 41,000, and 38,000 to 42,000 | 5 and 19 |
+| a wider filter of suspects, and no new vector for each page in each run | within the noise | |
+
+Those are passes over 20,800 commits on one running cluster, while the machine's other cores were overloaded. In three alternate runs of `tidewell-load feed --seconds 1.5 --databases 0`, the first row gave 12,400, 16,400 and 22,100, and the last 33,500, 28,200 and 35,900. Commits of 1,000 rows went from 48,000-56,000 to 112,000-120,000, and one commit of every row from 28,000-37,000 to 63,000-68,000.
+
+**That still misses 50,000.** The gateway's time is now spread thin: a tenth each in copying pages, in scanning interior pages and in parsing leaves. It is all on one task, so the next step is to read two stretches of a run side by side. The test's table is 22 MB, which fits the 48 MB. A larger one with even traffic will fetch a page for most commits, as before.
+
+I argued against reading the next answer ahead of its call. Its token would be judged by a row up to 2 s old, and its key has the newest position, which a busy database keeps changing.
+
+Leftovers hold only pages at durable positions of one history, so a restore or a fail-over does nothing to them. They are reached only after the token and the row have been checked, so an erased database's are never served, and are gone in 2 s. A team has four sets, and a gateway 16. Without room, a read goes on as it used to.
+
+| for each of 2,000 waiters, each on its own database | KB of the gateway |
+| --- | --- |
+| before | 44 to 53 |
+| no copies of a row, 1.4 KB each, in the waiting futures; the request's head copied out of hyper's buffer | 36 |
+| the call served without hyper, as plain SQL is, which saves two buffers of 8 KB | 24.5 |
+
+A connection that has carried any other kind of request stays with hyper, and costs the middle figure.
+
 ## A second reading
 
 The row feed's argument held, and its copies equalled the exports in [every trial](../../measurements/changed-rows-from-outside.md). Invariant 3 overlooked that a token with a prefix, or one that a team signs, reaches a *name*. The team's wait was silent in four cases. All are mended, as that file says. The bulletin's marks, and their hand-over to a pass, are sound, because the state is always at or ahead of the bulletin.

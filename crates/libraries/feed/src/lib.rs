@@ -6,7 +6,8 @@
 //!
 //! | modules | job |
 //! | --- | --- |
-//! | `shape`, `filter` | writes the rows that pass a filter as Electric's messages |
+//! | `shape` | writes some of a table's rows as Electric's messages |
+//! | `filter` | has SQLite test a row against a condition |
 //! | `rows` | keeps one table's changes, for all its shapes |
 //! | `json` | writes changes as clients get them |
 //! | `read` | goes through commits and their tables, and stops at a place from which any reader can go on |
