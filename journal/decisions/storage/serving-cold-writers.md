@@ -47,6 +47,8 @@ A miss cost the page server 90 to 100 µs, and a filled page 35. So the misses t
 | batches, no transfer and a shared view, together | µs a miss with its share of ingest, one writer without a fill, at a load of 43, one run each | 150 | 97 |
 | fills by group, and misses beside them | pages a second in seconds 12 to 24 of ten writers, on a quiet machine with the tier in memory | 45,000 to 70,000 (tier on disk) | 107,000 to 133,000 |
 | the same with the tier on the one disk | | | 58,000 to 113,000 |
+| room by bytes times age | bytes uploaded for each byte, and the cluster's PUTs a MB. One writer of 1 GiB and ten neighbours had a tenth of the memory for records, for 75 s, once each | 2.25, 1.03 | 2.09, 0.74 |
+| no copy of a busy resident | bytes copied in a scene, by a home that has lost its tier | all 11 MB | none until it rests |
 
 Four cold writers fetched 200,000 pages a second for about 20 µs each, misses included, and their fills had ended after 7 s. Their p99 was 2.4 s.
 
@@ -62,6 +64,11 @@ One run each at e322fcc6, with the compute's misses not waiting for its fill. It
 
 **The one disk is then the limit.** The compute read it 60,000 to 75,000 times a second, the tier up to 45,000 times, and cores stood idle. A real compute has a disk of its own, which the second row stands for.
 The batches had up to 96 reads in those runs. A log's sync waits behind all that are under way, so they now have 16.
+
+The tier's writes are not what neighbours wait for. In the first nine seconds it wrote 365 to 525 MB/s, and their p99 was 10 to 20 ms with it on the log's disk, and 8 to 20 with it in memory.
+
+The page server passed its budget of 2,013 MB in the two runs that fell behind. By our reading every writer was then in a checkpoint at once, and each could hold 53 MB of whole groups beyond what it had reserved.
+That now follows the size of its changes. It wasn't measured again with twenty.
 
 The store was read for about twice the indexes' size in the first ten seconds, since the tier writes at most 500 MB/s and drops the rest.
 
@@ -86,7 +93,7 @@ So a suspend rewrites no group twice, and uploads at most five times the waste t
 | --- | --- |
 | Send pages still compressed | It saves a third of a fill's CPU only after an import. After a fail-over nearly every leaf has differences above it |
 | Read a leaf singly from the store when the tier has dropped its group | Up to 28,000 requests a second, and the fill then fetches the group anyway |
-| A lower priority for checkpoints' threads | Cores were not what the neighbours waited for |
+| A lower priority for checkpoints' threads | Not tried. A machine that is busy with anything else would then fall behind with its uploads |
 | Less CPU on the log nodes | Four took 21 ms a MB together. The kernel has 62% of that, about half of it in switches between threads, and no function of ours has 1% |
 
 **Wrong guess.** The 2,000 whole groups that [single leaves](../wakes/single-leaves.md#a-hot-writers-leaves) left unexplained weren't read in the background. The compute's own misses asked for whole groups while a fill was on.

@@ -60,7 +60,7 @@ That run also had [a tighter window](lanes.md#what-was-tried), so it doesn't sho
 
 ## A hot writer's leaves
 
-One writer inserted 12,000 random keys into an index of 135 MB, with 8 MB of cache on its compute and 16 MB on its page server. The goal is under 16 KiB read for each row, and is **missed**.
+One writer inserted 12,000 random keys into an index of 135 MB, with 8 MB of cache on its compute and 16 MB on its page server. The goal is under 16 KiB read for each row, and was missed at first.
 
 | | KiB for each row |
 | --- | --- |
@@ -68,11 +68,12 @@ One writer inserted 12,000 random keys into an index of 135 MB, with 8 MB of cac
 | slots in a part of their own, and the compute's fill and disk cache; two runs | 34, 41 |
 | the same without the compute's disk cache | 46 |
 | and with 40 MB on the page server | 31 |
+| with misses that never ask for whole groups; two runs | 4.4, 10.3 |
 
 **Wrong guess.** We expected small, often used slots to outlast large blocks in one cache. A flood of blocks seems to push them out before their second use.
 
-About 2,000 whole groups are still read in each run, however many single pages are. They fall only as the cache holds more groups, so some reader probably asks for them whole. It was not found.
-The suspects are those in the background class: the compute's fill, and the survey for signposts.
+About 2,000 whole groups were still read in each run, however many single pages were. We suspected the fill and the survey for signposts. But the reader was the misses themselves, which asked for whole groups while a fill was on.
+`a_missed_leaf_costs_little_more_than_itself` now counts these bytes. It saw 128 KiB a row before that change.
 
 ## A second reading
 
