@@ -41,13 +41,14 @@ async fn every_thread_of_every_node_is_confined_unless_it_is_told_otherwise() {
 /// The kernel stacks only 16 sets of rules, and a node may start again in place more often than that.
 #[tokio::test]
 async fn a_node_that_starts_again_in_place_keeps_its_one_set_of_limits() {
-    let cluster = start(&[]).await;
-    let starts = || cluster.log("compute-1").matches(r#""message":"starting""#).count();
-    cluster.pause("compute-1");
+    let mut cluster = start(&[]).await;
+    let starts = |cluster: &Cluster| cluster.log("compute-1").matches(r#""message":"starting""#).count();
+    cluster.kill("compute-1").await;
     let retire = async || cluster.api().call("POST", "nodes/compute-1/retire", Value::Null).await.is_ok();
     eventually("it is retired", retire).await;
-    cluster.resume("compute-1");
-    eventually("it has started again", async || starts() == 2).await;
+    // It finds its disk retired, and becomes a new node.
+    cluster.restart("compute-1").await;
+    eventually("it has started again", async || starts(&cluster) == 3).await;
     eventually("it is confined", async || limits(&cluster, "compute-1").await == [Some(1.0); 2]).await;
     assert_eq!(filters(cluster.node("compute-1").pid), [1].into());
 }

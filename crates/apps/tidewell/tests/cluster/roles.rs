@@ -71,7 +71,7 @@ fn declarations() -> BTreeMap<u16, Vec<(String, BTreeSet<Role>)>> {
             };
         let words: Vec<_> = callers.split(|it: char| !it.is_alphabetic()).collect();
         let is_caller = |role: &Role| {
-            words.contains(&"any")
+            words.iter().any(|word| word.eq_ignore_ascii_case("any"))
                 || words.contains(&&*format!("{role:?}"))
                 || words.contains(&"MEMBERS") && *role == Role::Catalog
         };
@@ -86,8 +86,7 @@ fn declarations() -> BTreeMap<u16, Vec<(String, BTreeSet<Role>)>> {
 fn the_declarations_keep_the_roles_narrow() {
     let all: Vec<_> = declarations().into_values().flatten().collect();
     let of = |role| BTreeSet::from_iter(all.iter().filter(|it| it.1.contains(&role)).map(|it| it.0.as_str()));
-    let anybodys =
-        "Attend Command Echo Greet Heartbeat Ping ProbeStore ReadClock ReadEra ReadNode Suspect Unstall";
+    let anybodys = "Attend Command Echo Greet Heartbeat Ping ProbeStore ReadClock ReadEra ReadNode Stalls Suspect Unstall";
     assert_eq!(of(Role::Store), anybodys.split(' ').collect());
     let log_nodes = "AddNotes AwaitBackup EndWakes FromLog IsLogNeeded ListLeft PollRows ReadBackup ReadRoster ReadStamp \
                      RecordStamp Recover Route ToLog UploadSoon";

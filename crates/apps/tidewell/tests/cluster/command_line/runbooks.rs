@@ -36,10 +36,10 @@ async fn the_drills_credentials_are_made_in_a_private_folder_and_never_replaced(
 /// A node sees new keys for the store only in the file that it was given.
 #[test]
 fn the_unit_reads_the_very_file_that_the_operator_installs() {
-    let (unit, guide) = (text_of("deploy/tidewell@.service"), text_of("docs/deploy.md"));
+    let (unit, guide) = (text_of("deploy/tidewell@.service").replace("%i", "log"), text_of("docs/deploy.md"));
     let (file, group) = (word_after(&unit, "--credentials "), word_after(&unit, "\nSupplementaryGroups="));
     assert!(guide.contains(&format!(
-        "groupadd --system {group}\ninstall -D -m 640 -g {group} credentials.json {file}\n"
+        "groupadd --system {group}\ninstall -D -m 640 -g {group} credentials.roles/log/credentials.json {file}\n"
     )));
 }
 
