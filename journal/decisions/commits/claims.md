@@ -59,6 +59,38 @@ The second is near the limit for any design that is serializable and doesn't fai
 - A read by a unique name and a write by id was left to that widening, and ran no faster than under the lock. Two reads of one key now meet if a write by another key usually follows, and that case runs 7.5 times faster.
 - Room was sized from the first transaction on, and 12 of the first 18 carts outgrew it. A habit now counts from its eighth transaction, and none did.
 
+## Beside PostgreSQL
+
+`tidewell-load interactive --client-delay-us 1000 --seconds 2`, at 37abd616 without link-time optimization, on a 32-core AMD EPYC virtual machine. Each is the median of three runs of commits a second, with the range.
+Other tenants of the host took cores from all three runs, most from the second, so the ranges are wide. PostgreSQL 15 has two standbys, and its default level, `READ COMMITTED`.
+
+| | clients | Tidewell | PostgreSQL | ratio |
+| --- | --- | --- | --- | --- |
+| `returning` | 16 | 612 (323–664) | 746 (722–809) | 0.82 |
+| | 64 | 1,054 (1,035–1,110) | 1,598 (1,553–1,625) | 0.66 |
+| `mixed` | 16 | 703 (664–738) | 784 (709–850) | 0.90 |
+| | 64 | 1,458 (1,423–1,543) | 1,709 (731–1,753) | 0.85 |
+| `shop` | 16 | 707 (660–793) | 865 (800–932) | 0.82 |
+| | 64 | 1,332 (548–1,335) | 1,878 (1,715–2,180) | 0.71 |
+| `cart` | 16 | 307 (275–339) | 503 (488–515) | 0.61 |
+| | 64 | 312 (183–451) | 579 (459–633) | **0.54** |
+| Drizzle, `returning` | 16 | 318 (228–328) | 559 (471–560) | **0.57** |
+| | 64 | 523 (506–605) | 942 (483–1,403) | **0.56** |
+| Drizzle, `shop` | 16 | 386 (366–413) | 673 (337–683) | **0.57** |
+| | 64 | 460 (293–856) | 1,303 (676–1,769) | **0.35** |
+| SQLAlchemy, `returning` | 16 | 397 (284–412) | 453 (433–502) | 0.88 |
+| | 64, two runs | 596, 617 | 873, 1,212 | 0.68, **0.51** |
+| SQLAlchemy, `shop` | 16 | 462 (435–503) | 564 (370–576) | 0.82 |
+| | 64, two runs | 735, 912 | 1,267, 695 | **0.58**, 1.3 |
+
+No try failed on Tidewell, but for 0.06% in one run of SQLAlchemy's `shop`, and no conflict reached a program. The reader by rowid missed nothing, where it missed 1.5 to 61% of PostgreSQL's orders.
+At `SERIALIZABLE`, PostgreSQL's `shop` made 545 and 674, and 23% and 65% of its tries failed.
+
+The goal was 0.6, and the figures in bold miss it.
+
+- `cart` pays for the order of rowids: a short cart commits after a long one that began before it.
+- Drizzle on Tidewell is slower than SQLAlchemy on the same server, and faster on PostgreSQL. So the likely cause is the cost of `fetch` for each statement. That wasn't profiled, and no other transport was tried.
+
 ## Running again
 
 The drivers' calls run a function three times at most, the last under `BEGIN EXCLUSIVE`. That waits for all open claims to end, so it is dear, and the second try doesn't use it.

@@ -4,6 +4,8 @@
 against PostgreSQL's 5,280, and about 100 with distant clients. With `BEGIN DEFERRED`, as Prisma begins, any commit between a transaction's first read and its first write failed it:
 94% of tries with 16 clients, though they shared no row.
 
+Its rowids and its conflicts over busy rows were later changed by [claims](claims.md).
+
 ## Choosing the test for a conflict
 
 | option | verdict |

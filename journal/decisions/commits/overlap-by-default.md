@@ -42,6 +42,15 @@ The server can't rule that out at the second write, because it doesn't know what
 | go back to the lock after a database's first conflict | That conflict is the new failure, once for each wake |
 | have `BEGIN IMMEDIATE` take the lock at its first statement | It saves one round trip in six, and nothing for `@libsql/client`, which sends the two together. A program may also use that `BEGIN` as a mutex |
 
+## With claims
+
+[Claims](claims.md) remove the failures above: none on `returning` or `mixed`. On `shop`, 16 clients commit 707 times a second and none fails, where deferred transactions commit 98 times and 5 to 16% fail.
+They still can't be the default, even for transactions that begin by reading:
+
+- A rollback among overlapping inserts leaves a gap in rowids, which a serial SQLite never does.
+- Two transactions that update two rows in opposite orders, with `RETURNING`, never fail under the lock. With claims one of them does.
+- A transaction that has inserted and sits idle for 10 s fails either way, but one that adds more rows than its kind has done before fails only with claims.
+
 ## The choice
 
 The default stays: deferred transactions overlap until their first write, and no further.
