@@ -163,7 +163,7 @@ mod tests {
     #[test]
     fn an_index_counts_as_read_all_over_until_many_reads_have_kept_to_its_edge() {
         let (mut heat, index) = (Heat::default(), Tree { root: PageNo(2), grows_right: false });
-        let mut far_by_near = |sessions| {
+        let mut far_by_near = |sessions: usize| {
             for share in [0.05, 0.3, 0.2].repeat(sessions / 3) {
                 heat.add_session(1.0, [(index, Tree::band(share), 1.0)].into_iter());
             }
