@@ -112,6 +112,8 @@ Leftovers hold only pages at durable positions of one history, so a restore or a
 
 A connection that has carried any other kind of request stays with hyper, and costs the middle figure.
 
+Two more runs of the same build lie outside the manual's ranges. One with 2,000 databases had a round with 0.64 of the commits, and read one commit of every row at 25,000 a second, as the machine's other work surged. The other had 400,000 databases, and a compiler on the same cores. Its first list took 19 s, a consumer's p99 was 27 ms, and commits of one row came at 21,000 a second. During the team's wait the gateway used 11.5 ms of CPU a second, against 11.8 before it, and the cluster 155 against 212. With 2,000 databases a wait had added 4 to 5 ms to the gateway's.
+
 ## A second reading
 
 The row feed's argument held, and its copies equalled the exports in [every trial](../../measurements/changed-rows-from-outside.md). Invariant 3 overlooked that a token with a prefix, or one that a team signs, reaches a *name*. The team's wait was silent in four cases. All are mended, as that file says. The bulletin's marks, and their hand-over to a pass, are sound, because the state is always at or ahead of the bulletin.
