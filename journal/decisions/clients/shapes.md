@@ -36,3 +36,7 @@ Screens use `@electric-sql/client` or TanStack DB, which speak Electric's shape 
 The age of a token is checked against the first change that its own filter passes, whatever the client's filter makes of it. Otherwise a made-up offset would let a client's filter ask, by 200 or 409, what deleted rows held.
 
 `live_sse` is refused. The client would make its next offset out of the position alone, and if it got plain JSON it would take the offset and drop the rows. Subsets and `log=changes_only` are refused too, since an ordered and limited query needs a compute.
+
+## What it costs
+
+In one run on four shared cores, a first load of 200,000 rows of 110 bytes took 0.85 s. With a filter that passes 200 of them it took 0.69 s, since the read is the same. Many shapes that wait on one busy table haven't been measured.
