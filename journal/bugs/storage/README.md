@@ -30,6 +30,7 @@
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
+- [A restored branch gave back packs that it used](bug-restored-branch-gives-back-packs-that-it-uses.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A commit to a leaf that was read alone went with the tier](bug-single-leaves-are-not-saved.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)

@@ -19,7 +19,7 @@ Each miss was found under the write lock, and cost a call to the page server. Th
 5. No lock is held during I/O, and no commit waits for a write.
 6. A shelf's file has no name, and its index is only in memory. So nothing outlives the process, and no other database ever has its blocks.
 7. A page that leaves both memory and the shelf raises `dropped_since`, as before.
-8. The index, the differences and the pages that wait to be written all count against `--cache-mb`, and take at most half of it.
+8. The index and the differences count against `--cache-mb`, and take under half of it. The pages that wait to be written take at most an eighth more.
 9. A fill is paid for by misses, so it fetches at most a fixed multiple of what the database has missed. It takes only free room.
 
 | what | does to it |
@@ -29,9 +29,11 @@ Each miss was found under the write lock, and cost a call to the page server. Th
 | a fail-over | The new compute starts with nothing. The old one's shelf has only committed pages, and passes to a later stay only under the rule for memory: the same history, the same position, and the store's word still good |
 | an erasure or an eviction | The `Resident` is dropped. The file is closed within about a second, and the file system frees its blocks. A sleeping database that only goes to the trash keeps its file for up to five minutes |
 | a token | Nothing. Leaves first runs after the request is admitted, only for requests that may write, and its trials run on the scout's connection, which can't commit |
-| a budget | Trials use the scout's budget. Fills are sent as prefetches, which a wake's reads pass on the page server. (The runs below sent them as background reads, whose objects the page server doesn't confirm before a commit.) They rank below prefetches on the compute, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
+| a budget | Trials use the scout's budget. Fills are background reads, which a wake's reads pass on the page server, and a compute has about 32 MiB of them under way. The shelves shrink as others fill the disk, by the rule for tiers |
 
 ## Result
+
+These are the first version's figures. [The next change](starting-hot-writers.md) removed the wait for the fill.
 
 Each row is **one run**, at 8 GiB, without link-time optimization, on an otherwise idle 32-core AMD EPYC virtual machine. The nodes had twelve cores and one disk, the compute 1 GB of cache, and the page server its default memory and a tier of 20 GB.
 The runs are short, and ended without the check from cold. Each commit's count of changed rows was checked. The later commit also has that day's changes to the page server, so its gains there aren't all from this design.

@@ -16,7 +16,7 @@ deleting 500 of them stalled every wake for 25 s. Branching, writing and deletin
 ## How it works
 
 A snapshot uses only its predecessor's packs and its own, and a restore only those of a kept epoch. So what a branch borrows never grows. That makes the command safe to
-repeat or delay: the catalog intersects the lists. It also means that the page server needs to read only the oldest kept manifest and those that follow a gap in the log, so the ledger's format is unchanged.
+repeat or delay: the catalog intersects the lists. It also means that the page server needs to read only the oldest kept manifest and those that follow a gap or a pointer in the log, so the ledger's format is unchanged.
 
 A shorter list is sent only after the grace time, and after the catalog's backup has the head that it was worked out from. A rebuild prefers the head with the most history, and could otherwise go back to one whose packs are gone.
 

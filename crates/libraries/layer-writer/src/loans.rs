@@ -22,8 +22,8 @@ pub async fn loans(head: &Head) -> Result<Loans> {
     let (ledger, mut loans) = (head.whole_ledger().await?, Loans::new());
     let mut before: Option<&Epoch> = None;
     for epoch in ledger.epochs().chain([&head.root.epoch]) {
-        // A checkpoint uses only its predecessor's packs, and its own. A restore leaves a gap in the log.
-        if before.is_none_or(|before| before.end().position < epoch.start.position) {
+        // A checkpoint uses only its predecessor's packs, and its own. A restore leaves a pointer in the log, or a gap.
+        if before.is_none_or(|before| before.has_pointers() || before.end().position < epoch.start.position) {
             add(&mut loans, &head.shelf.reader(epoch.snapshot).await?.snapshot, head.root.signposts);
         }
         before = Some(epoch);

@@ -15,6 +15,7 @@ const PAGES: u32 = 4;
 const HISTORY_MS: u64 = 100;
 
 struct Story {
+    database: DatabaseId,
     store: Store,
     timeline: Timeline,
     now: Timestamp,
@@ -33,13 +34,13 @@ impl Story {
     async fn with(options: StoreOptions) -> Self {
         let store = Store::new(Arc::new(InMemory::new()), options);
         let timeline = Timeline::open(&store, DATABASE, PageSize::DEFAULT, None).await.unwrap();
-        Self { store, timeline, now: Timestamp(1000), pins: Vec::new() }
+        Self { database: DATABASE, store, timeline, now: Timestamp(1000), pins: Vec::new() }
     }
 
     async fn commit(&self, body: Body) -> Position {
         let position = self.timeline.applied().position.next();
         let record = Record {
-            database: DATABASE,
+            database: self.database,
             term: Term(1),
             position,
             timestamp: self.now,
@@ -142,6 +143,29 @@ async fn a_pack_that_a_restore_uses_again_outlives_the_volume_of_its_first_use()
     let head = story.timeline.head().unwrap().reference().clone();
     assert!(head.floor > target);
     story.assert_stored(DATABASE, &head, restored, 1).await;
+}
+
+#[tokio::test]
+async fn a_branch_still_borrows_the_packs_that_a_restore_uses_again() {
+    let mut story = Story::begin(128).await;
+    let target = story.fill(1).await;
+    story.upload(Depth::Checkpoint).await;
+    story.database = DatabaseId(2);
+    let first = branch(&story.timeline.head().unwrap(), target, story.database).await.unwrap().0;
+    story.timeline =
+        Timeline::open(&story.store, story.database, PageSize::DEFAULT, Some(&first)).await.unwrap();
+    let borrowed = loans(&story.timeline.head().unwrap()).await.unwrap();
+    assert!(borrowed.contains_key(&DATABASE));
+    story.fill(2).await;
+    story.upload(Depth::Checkpoint).await;
+
+    story.now.0 += HISTORY_MS / 2;
+    story.commit(Body::Restore { target, pin: PinId(1) }).await;
+    story.upload(Depth::Checkpoint).await;
+    story.pass(HISTORY_MS * 3 / 4).await;
+    let head = story.timeline.head().unwrap();
+    assert!(head.reference().floor > target);
+    assert_eq!(loans(&head).await.unwrap(), borrowed);
 }
 
 #[tokio::test]
