@@ -183,7 +183,7 @@ fn inherited(logs: usize) -> (Liveness, Vec<NodeName>) {
     let nodes =
         Vec::from_iter(names.map(|(name, n)| NodeInfo { zone: Some((n % 3).to_string()), ..info(&name, 1) }));
     let mut catalog = Catalog::at(0);
-    nodes.iter().for_each(|info| _ = catalog.ok(Op::Node { info: info.clone(), alive: true }));
+    nodes.iter().for_each(|info| catalog.ok(Op::Node { info: info.clone(), alive: true }));
     let mut fleet = Liveness::new(1, read::nodes(&catalog.table));
     let (lost, others): (Vec<_>, _) = nodes.into_iter().partition(|info| info.zone.as_deref() == Some("0"));
     others.into_iter().for_each(|info| _ = fleet.heard(info, Vitals { ready: true, ..Vitals::default() }));

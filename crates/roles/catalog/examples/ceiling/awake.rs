@@ -62,7 +62,7 @@ impl Awake {
 
     pub fn learn(&self, row: Row) -> Arc<Database> {
         let new = || {
-            let row = Row::new(row.id, String::new()).into();
+            let row = Row::new(row.id, String::new());
             Arc::new(Database { row: watch::Sender::new(row), switching: Default::default() })
         };
         let database = self.databases.lock().entry(row.id).or_insert_with(new).clone();
