@@ -39,6 +39,8 @@ pub struct Holdings {
     core_bytes: u64,
     sizes: [u64; Self::LEVELS],
     reader: Option<Reader>,
+    /// The keys of its hot set and its signposts.
+    hints: BTreeSet<String>,
 }
 
 enum Piece {
@@ -85,7 +87,8 @@ fn signposts_of(head: &Head) -> Vec<Extent> {
 impl Holdings {
     pub const LEVELS: usize = 4;
 
-    pub async fn of(head: &Head) -> Result<Self> {
+    /// Of the [hints](Self::is_hint) that the store is known to lack, it has only what is in the tier.
+    pub async fn of(head: &Head, missing_hints: &BTreeSet<String>) -> Result<Self> {
         let (store, database, epoch) = (&head.shelf.store, head.shelf.database, &head.root.epoch);
         let mut hot: Vec<_> = head.reference.hot_pages().into_iter().flat_map(HotPart::extents).collect();
         let mut heat = Heat::default();
@@ -97,13 +100,21 @@ impl Holdings {
                 Err(error) => return Err(error),
             }
         }
+        let mut signposts = signposts_of(head);
+        let hints = hot.first().into_iter().chain(signposts.first()).map(|it| it.key(database)).collect();
+        for pieces in [&mut hot, &mut signposts] {
+            pieces.retain(|it| {
+                let key = it.key(database);
+                !missing_hints.contains(&key) || store.has_kept(&key, it.range())
+            });
+        }
         let own = Extent { owner: None, object: head.root.id, offset: 0, length: head.object_bytes() as u32 };
         let (reader, mut all) = (head.shelf.reader(epoch.snapshot).await?, Self::default());
         all.add([own].into_iter().chain(epoch.extents().filter(|extent| extent.object != own.object)));
         all.add(hot.iter().copied().take(1));
         let sheets = BTreeSet::from_iter(reader.snapshot.sheet_extents().into_values());
         all.add(sheets.iter().copied());
-        let (signposts, upper) = (signposts_of(head), reader.upper_pages_at_hand().await);
+        let upper = reader.upper_pages_at_hand().await;
         blocking(move || {
             all.core_bytes = all.bytes() + reader.outline_bytes();
             all.pieces.push((Piece::Outlines, all.core_bytes));
@@ -133,7 +144,7 @@ impl Holdings {
                 let bytes = all.bytes();
                 all.sizes[level..].fill(bytes);
             }
-            Ok(Self { reader: Some(reader), ..all })
+            Ok(Self { reader: Some(reader), hints, ..all })
         })
         .await
     }
@@ -146,6 +157,11 @@ impl Holdings {
         for extent in extents {
             self.pieces.push((Piece::Stored(extent), self.bytes() + u64::from(extent.length)));
         }
+    }
+
+    /// Whether the database does without this object. A branch names its parent's hints, which the parent may replace.
+    pub fn is_hint(&self, key: &str) -> bool {
+        self.hints.contains(key)
     }
 
     pub fn core_bytes(&self) -> u64 {

@@ -271,8 +271,10 @@ mod outlined {
     async fn the_first_level_has_the_directory() {
         let (shop, _folder) = shop().await;
         let head = Head::open(&shop.store, ID, shop.head.as_ref().unwrap()).await.unwrap();
-        let (holdings, sheet) =
-            (Holdings::of(&head).await.unwrap(), wake(&shop).await.reader.snapshot.sheet_extent(0).unwrap());
+        let (holdings, sheet) = (
+            Holdings::of(&head, &Default::default()).await.unwrap(),
+            wake(&shop).await.reader.snapshot.sheet_extent(0).unwrap(),
+        );
         let first_level = holdings.ranges(holdings.sizes()[0]);
         assert!(first_level.iter().any(|(key, held)| *key == sheet.key(ID) && held.contains(&sheet.range())));
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use futures::{StreamExt, TryStreamExt};
 use tidewell_core::{DatabaseId, HeadRef};
+use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, Holdings, Lack, Store};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
@@ -228,7 +229,8 @@ fn wants_survey(residents: &Residents, row: &Row, task: usize) -> bool {
 pub(super) async fn survey(residents: &Residents, row: &Row) -> anyhow::Result<Holdings> {
     let Some(head) = &row.head else { return Ok(Holdings::default()) };
     let store = residents.context.store_for(row.team.as_deref()).for_copying(SURVEY_CACHE_BYTES);
-    Ok(Holdings::of(&Head::open(&store, row.id, head).await?).await?)
+    let missing = residents.state.lock().copies.get(&row.id).map(|it| it.missing_hints.clone());
+    Ok(Holdings::of(&Head::open(&store, row.id, head).await?, &missing.unwrap_or_default()).await?)
 }
 
 /// Notes a database's sizes, and protects what the tier has of it. Gives its room, and what the tier lacks of that.
@@ -290,7 +292,16 @@ async fn help(residents: &Residents, row: &Row, holdings: &Holdings, room: u64) 
         }
     }
     let (before, lacks_outlines) = (lack.bytes(), lack.outline_bytes > 0);
-    copy(residents, store, lack.requests).await?;
+    if let Err((key, error)) = copy(residents, store, lack.requests).await {
+        if !error.is_damage() || !holdings.is_hint(&key) {
+            return Err(error.into());
+        }
+        residents.state.lock().copies.entry(id).and_modify(|it| {
+            it.missing_hints.retain(|key| holdings.is_hint(key));
+            it.missing_hints.insert(key);
+        });
+        return Ok(());
+    }
     if lacks_outlines {
         residents.metrics.copied_bytes.inc_by(holdings.keep_outlines().await?);
     }
@@ -304,11 +315,12 @@ async fn help(residents: &Residents, row: &Row, holdings: &Holdings, room: u64) 
     Ok(())
 }
 
+/// A failure comes with its key.
 async fn copy(
     residents: &Residents,
     store: Store,
     mut requests: Vec<(String, Range<u64>)>,
-) -> anyhow::Result<()> {
+) -> Result<(), (String, Error)> {
     let (store, mut before) = (&store.background(), 0);
     requests.retain(|(_, range)| {
         before += range.end - range.start;
@@ -319,7 +331,7 @@ async fn copy(
         while store.client().is_strained() && began.elapsed() < STRAINED_PAUSE {
             sleep(YIELD_PAUSE).await;
         }
-        store.copy_to_tier(&key, range).await?;
+        store.copy_to_tier(&key, range).await.map_err(|error| (key.clone(), error))?;
         residents.metrics.copied_bytes.inc_by(bytes);
         Ok(())
     };

@@ -85,6 +85,8 @@ struct Copying {
     bytes: u64,
     lacking_bytes: u64,
     has_core: bool,
+    /// The keys of hints that the store has turned out to lack.
+    missing_hints: BTreeSet<String>,
     failure: Option<PageError>,
     /// How many tries in a row have failed.
     failures: u32,
@@ -100,6 +102,7 @@ impl Copying {
             bytes,
             lacking_bytes: bytes,
             has_core,
+            missing_hints: BTreeSet::new(),
             failure: None,
             failures: 0,
             retry_at: now,

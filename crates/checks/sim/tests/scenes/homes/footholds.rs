@@ -1,6 +1,7 @@
 //! The part of every database that stays on its homes' disks.
 
 use fastrand::Rng;
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tidewell_faults::lab::NodeId;
 use tidewell_faults::{patiently, sleep_ms};
@@ -115,6 +116,22 @@ fn an_import_gets_a_larger_foothold_unasked_and_a_young_branch_gets_none() {
         shop.api.age(NAME).await;
         assert!((0.08..=0.12).contains(&shop.share_on_disks().await), "{}", shop.share_on_disks().await);
         assert_eq!(shop.api.show("twig").await["home"], Value::Null);
+    });
+}
+
+#[test]
+fn a_branch_is_warmed_though_its_parent_has_replaced_the_signposts_that_it_names() {
+    play(PATIENT, async |shop| {
+        shop.grow().await;
+        shop.api.database(NAME).run("CREATE INDEX by_twice ON notes (twice); VACUUM").await;
+        shop.api.evict(NAME).await;
+        shop.api.post("databases", json!({"name": "twig", "from": {"database": NAME}})).await;
+        let (key, _) =
+            shop.objects().await.into_iter().find(|(_, bytes)| bytes.starts_with(b"TWg1")).unwrap();
+        shop.lab.bucket().delete(&key).await.unwrap();
+        shop.api.post("databases/twig/warm", json!({})).await;
+        shop.lab.store_faults(json!({"error_rate": 1.0})).await;
+        shop.read_notes("twig", NOTES / 2).await;
     });
 }
 
