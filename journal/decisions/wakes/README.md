@@ -2,6 +2,7 @@
 
 - [Admitting wakes in one place](admission.md)
 - [Wakes share their messages](batched-wakes.md)
+- [Choosing a foothold by the first page's longest chain](choosing-a-foothold.md)
 - [What the slowest cold sessions wait for](cold-sessions.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)
