@@ -70,7 +70,7 @@ The tier's writes are not what neighbours wait for. In the first nine seconds it
 The page server passed its budget of 2,013 MB in the two runs that fell behind. By our reading every writer was then in a checkpoint at once, and each could hold 53 MB of whole groups beyond what it had reserved.
 That now follows the size of its changes. It wasn't measured again with twenty.
 
-The store was read for about twice the indexes' size in the first ten seconds, since the tier writes at most 500 MB/s and drops the rest.
+The store was read for about twice the indexes' size in the first ten seconds, since the tier writes at most 500 MB/s and drops the rest. The whole first run made 115,000 requests.
 
 **Quiet neighbours took two thirds of the room for records.** The 100 neighbours held 208 MB of the 309 at which a server asks for checkpoints. It asked the largest holders, which were always the hot writers.
 So those made checkpoints about three times as often, each with the fixed cost of touching 3,000 groups: 113 to 155 ms a MB, 2.8 bytes uploaded and 0.7 PUTs.
