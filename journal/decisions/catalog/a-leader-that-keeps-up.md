@@ -27,7 +27,29 @@ I expected the thread that applies commands to be the limit. **That guess was wr
 | Each step of a take-over was announced to the compute that had made it, and each page server got a call for each row | Owners hear of their own commands twice a second. Once over 16 nodes are being called, a page server's rows gather for 250 µs for each further one |
 | Repairs and roll-overs took their turns beside take-overs | Only 16 of each are under way while take-overs, new page servers or commands queue |
 
-@@STEPS
+## What it gained
+
+The changes went in as two steps, so none has a figure of its own. The first was the agenda, the inbox, the scans, the announcements and the drawn place. The second was the rest of the table.
+Each row is one run with 100,000 rows, and runs with one letter were made in turn. Other work took a changing part of the cores, most of all in C.
+
+| | commands in the first 4 s | all taken over, s | all have a page server, s | busy databases' median and longest wait, s |
+| --- | --- | --- | --- | --- |
+| before | not counted | 27.2 | 19.4 | 7.0, 13.5 |
+| after the first step | 8,809 | 15.5 | 12.3 | 2.9, 8.5 |
+| after both | 24,937 | 9.4 | 5.7 | 1.8, 5.0 |
+| with the rule on zones | 21,743 | 11.8 | 8.4 | 1.8, 6.2 |
+| B, before | 9,965 | 22.9 | 16.1 | 4.2, 10.2 |
+| B, now | 33,398 | 8.3 | 7.1 | 1.2, 4.0 |
+| C, before | 4,612 | unfinished when stopped | the same | |
+| C, now | 22,230 | 13.9 | 9.1 | 1.9, 7.1 |
+
+Applying now takes 33 µs for a command here, which would allow 30,000 a second. The four cores run out first, at 10,000 to 14,500.
+[On real machines](../../measurements/count-a-third-time.md) the leader answered 16,000 to 18,000 a second, where it had answered 4,000, and no database waited over 3.7 s.
+**The aim of 10,000 take-overs in a second is missed.** Those that a client waits for end within about 3 s, and the rest take a few more.
+
+In a closed loop of wakes without a fault, a command took the leader 236 µs in place of 300, in one pair of runs.
+
+**The price** comes after a rush. The table's file was 5% and 27% larger in two runs, since larger flushes leave more room behind. Raft's log is also cut later, so an empty member once replayed it for 8 s where a snapshot takes 1 s.
 
 ## Two faults in the verdicts
 

@@ -1,5 +1,6 @@
 # Teams
 
+- [A team's window grows while the catalog is quick](a-window-that-grows.md)
 - [What the audit log keeps](audit-queues.md)
 - [Sharing a gateway's connections out](connection-shares.md)
 - [Browsing, downloads and sorting in the console](console-browsing-and-sorting.md)
