@@ -62,7 +62,7 @@ pub enum Episode {
 
 /// The `kinds` take turns without end. The mixed episodes are those of `plan`, whatever comes between them.
 pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<Item = Vec<Step>> {
-    let mut rng = Rng::with_seed(seed.rotate_left(48));
+    let (mut rng, mut metered) = (Rng::with_seed(seed.rotate_left(48)), plan.clone());
 
     let turns = (0..).flat_map(move |round| kinds.iter().map(move |kind| (round, kind)));
     turns.map_while(move |(round, kind)| match kind {
@@ -83,7 +83,7 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
             meanwhile: Vec::new(),
         }]),
         Episode::Metered if round % 3 == 0 => Some(metered_crashes(&mut rng)),
-        Episode::Metered => Some([vec![Step::Count { has_catalog: false }], plan.next()?].concat()),
+        Episode::Metered => Some([vec![Step::Count { has_catalog: false }], metered.next()?].concat()),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::Overloads => Some(overload(&mut rng)),
         Episode::CatalogOutages => Some(vec![

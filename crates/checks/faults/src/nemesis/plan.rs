@@ -147,6 +147,7 @@ pub fn tearing(episode: usize) -> [Step; 3] {
 }
 
 /// An endless list of episodes. The cluster is to be healed after each.
+#[derive(Clone)]
 pub struct Plan {
     rng: Rng,
     run_seconds: u64,

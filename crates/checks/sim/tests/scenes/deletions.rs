@@ -47,3 +47,21 @@ fn a_deletion_erases_nothing_that_has_just_been_given_a_window() {
         assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 0);
     });
 }
+
+#[test]
+fn a_change_of_another_setting_does_not_stop_it() {
+    play(async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.post("databases", json!({"name": "shop", "history_ms": 0})).await;
+        api.database("shop").run("CREATE TABLE t (n)").await;
+        lab.pause(lab.named(&api.compute_of("shop").await).unwrap());
+        let change = async {
+            sleep_ms(100).await;
+            api.call("PATCH", "databases/shop", json!({"idle_timeout_ms": 60_000})).await
+        };
+        let (deleted, changed) = tokio::join!(api.call("DELETE", "databases/shop", json!(null)), change);
+        changed.unwrap();
+        deleted.unwrap();
+        assert_eq!(api.call("GET", "databases/shop", json!(null)).await.unwrap_err().status, 404);
+    });
+}

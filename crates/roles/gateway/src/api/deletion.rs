@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
-use tidewell_wire::catalog::{Command, RowsChanged};
+use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
 use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
@@ -45,13 +45,25 @@ pub async fn delete(
     Name(name): Name,
     Query(Deletion { erase }): Query<Deletion>,
 ) -> Result<StatusCode> {
-    let delete = async |row: Row| {
+    let try_to_delete = async |row: Row| {
         let (guard, database, version) = (grant.guard().on(&row), row.id, row.version);
         if erase == Some(true) || row.settings.history_ms == 0 {
             // Refused if it has been configured meanwhile, as with a window or the end of its protection.
             gateway.erase(guard.over(Command::Erase { database, version }), row).await
         } else {
             gateway.trash(guard.over(Command::Trash { database, version }), row).await
+        }
+    };
+    let delete = async |mut row: Row| loop {
+        match try_to_delete(row.clone()).await {
+            Err(failure) if failure == Refusal::Superseded.into() => {
+                let now = gateway.reread(&row).await?;
+                if now.version == row.version || grounds(&now) != grounds(&row) {
+                    return Err(failure);
+                }
+                row = now;
+            }
+            outcome => return outcome,
         }
     };
     let deletion = async {
@@ -75,6 +87,11 @@ pub async fn delete(
         return Err(absent);
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// What a deletion rests on. A change to any other setting doesn't stop it. Time in the trash counts as an eviction.
+fn grounds(row: &Row) -> impl PartialEq + use<> {
+    (row.full_name(), row.settings.history_ms, row.settings.delete_protection, row.extras.evicted_at)
 }
 
 impl Gateway {
