@@ -8,6 +8,8 @@ use tidewell_hrana::{Batch, Condition, Step, Stmt, StreamRequest};
 use crate::kind::{Kind, statements};
 
 const STATEMENTS_MAX: usize = 256;
+/// Naming a stored script costs a client nothing, and those that look ahead can't be stopped while they read it.
+const STORED_SCRIPT_BYTES_MAX: usize = 1 << 20;
 
 static NO_ARGUMENTS: LazyLock<Stmt> = LazyLock::new(Stmt::default);
 
@@ -152,7 +154,7 @@ impl<'a> Work<'a> {
         self.up_to(STATEMENTS_MAX, from, stored)
     }
 
-    /// The same, with another limit on their count.
+    /// The same, with another limit on their count. The list also ends once its stored scripts are long.
     pub fn up_to(
         self,
         count_max: usize,
@@ -174,7 +176,7 @@ impl<'a> Work<'a> {
                 }
             }
             Self::Pipeline(requests) => {
-                // A request may name a long text that holds no statement.
+                let mut stored_bytes = 0;
                 for (index, request) in requests.iter().enumerate().take(first_request + 2 * count_max) {
                     match request {
                         StreamRequest::StoreSql { sql_id, sql } => _ = stored.insert(*sql_id, sql),
@@ -188,9 +190,11 @@ impl<'a> Work<'a> {
                                 add(text_of(&stmt.sql, stmt.sql_id, &stored), stmt);
                             }
                         }
+                        StreamRequest::Sequence { .. } if stored_bytes >= STORED_SCRIPT_BYTES_MAX => break,
                         StreamRequest::Sequence { sql, sql_id } => {
                             let done = if index == first_request { first_step } else { 0 };
                             let script = text_of(sql, *sql_id, &stored).unwrap_or_default();
+                            stored_bytes += if sql.is_none() { script.len() } else { 0 };
                             let texts = statements(script).skip(done).take(count_max);
                             texts.for_each(|text| add(Some(text), &NO_ARGUMENTS));
                         }
@@ -200,5 +204,21 @@ impl<'a> Work<'a> {
             }
         }
         rest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_script_is_read_only_so_often() {
+        let listed = |blanks: usize| {
+            let stored = BTreeMap::from([(1, Arc::from(" ".repeat(blanks) + "SELECT 1"))]);
+            let requests =
+                Vec::from_iter((0..100).map(|_| StreamRequest::Sequence { sql: None, sql_id: Some(1) }));
+            Work::Pipeline(&requests).up_to(4096, (0, 0), &stored).len()
+        };
+        assert_eq!([0, STORED_SCRIPT_BYTES_MAX / 4, STORED_SCRIPT_BYTES_MAX].map(listed), [100, 4, 1]);
     }
 }
