@@ -17,7 +17,8 @@ use tidewell_sql_text::{self as sql, Kind, Work};
 use super::Stream;
 use crate::transcript::Entry;
 
-/// A request that is past any of these isn't worth reading twice. It waits for all that are open, as the lock's holder does.
+/// A request that is past any of these isn't worth reading twice. If it writes, it waits for all that are open, as the lock's
+/// holder does.
 const STATEMENTS_MAX: usize = 128;
 const TEXT_BYTES_MAX: usize = 64 << 10;
 const NEW_TEXTS_MAX: usize = 16;
@@ -61,12 +62,17 @@ impl Stream {
             let sql = if is_long { start } else { sql::statements(text).next().unwrap_or_default() };
             (text, self.kind_in(work, sql), stmt)
         });
-        let listed: Vec<Listed<'_>> = listed.collect();
+        let mut listed: Vec<Listed<'_>> = listed.collect();
+        let (is_open, commits) = (self.has_live_transaction(), self.may_commit(work));
+        let stays_open = !commits && (is_open || listed.iter().any(|(_, kind, _)| kind.may_begin()));
+        // A `CREATE` changes no row. It needs no lock either if its object is temporary, or is there already.
+        if !is_open && !stays_open && !is_long {
+            listed.retain(|(text, ..)| !sql::tokens(text).accept("CREATE"));
+        }
         let has = |is_such: fn(Kind) -> bool| listed.iter().any(|(_, kind, _)| is_such(*kind));
 
-        let (is_open, commits) = (self.has_live_transaction(), self.may_commit(work));
-        let writes =
-            has(|kind| kind.may_write() || kind == Kind::BeginWrite) || listed.len() > STATEMENTS_MAX;
+        let is_write = |kind: Kind| kind.may_write() || kind == Kind::BeginWrite;
+        let writes = has(is_write) || listed.len() > STATEMENTS_MAX && work.has(&stored, is_write);
         let is_concurrent = self.transcript.as_ref().is_some_and(|it| it.is_concurrent)
             || !is_open && !commits && has(|kind| kind == Kind::BeginConcurrent);
         let new = match is_concurrent {
@@ -93,7 +99,6 @@ impl Stream {
             locks |= is_concurrent && footprint.needs_lock;
             step.statements.push(footprint.statement(stmt));
         }
-        let stays_open = !commits && (is_open || has(Kind::may_begin));
         step.aim = match () {
             () if locks || stays_open && writes && !is_concurrent => Aim::Lock,
             () if stays_open => Aim::GoOn,

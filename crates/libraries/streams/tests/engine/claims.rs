@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidewell_core::activity::Wait;
 use tidewell_engine::Access;
-use tidewell_hrana::{NamedArg, Stmt, StreamRequest, Value, code};
+use tidewell_hrana::{NamedArg, Stmt, StreamRequest, StreamResult, Value, code};
 use tidewell_streams::Session;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,6 +94,31 @@ async fn a_lone_write_waits_only_if_it_would_change_an_answer() {
     holder.ok("UPDATE accounts SET n = 10 WHERE id = 1").await;
     holder.ok("COMMIT").await;
     assert_eq!(spoiling.await, "11");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_changes_no_row_waits_for_nobody() {
+    let db = shop().await;
+    let mut holder = begun(&db, &[BEGIN, PLACE]).await;
+    let queries = "SELECT n FROM accounts WHERE id = 1;".repeat(200);
+    let send = async |script: &str| {
+        let request = StreamRequest::Sequence { sql: Some(script.into()), sql_id: None };
+        let results = db.stream().pipeline(&[request], Access::ReadWrite).await.unwrap();
+        assert!(matches!(results[..], [StreamResult::Ok { .. }]), "{results:?}");
+    };
+    for script in [
+        &queries,
+        "CREATE TEMP TABLE report AS SELECT * FROM accounts",
+        "CREATE TABLE IF NOT EXISTS stock (id)",
+        "CREATE TABLE new (id)",
+    ] {
+        assert_eq!(timed(send(script)).await.1, Duration::ZERO, "{script:.50}");
+    }
+    let ends_in_a_write = queries + PLACE;
+    let mut writing = pin!(send(&ends_in_a_write));
+    assert!(waits(&mut writing).await);
+    holder.ok("COMMIT").await;
+    writing.await;
 }
 
 #[tokio::test(start_paused = true)]
