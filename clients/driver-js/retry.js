@@ -15,22 +15,27 @@ const outside = createClient({ url, authToken });
 const add = (name) => ({ sql: "INSERT INTO Author (name) VALUES (?)", args: [name] });
 const names = async () => (await outside.execute("SELECT name FROM Author ORDER BY id")).rows.map((it) => it.name);
 
+await outside.execute("CREATE TABLE Other AS SELECT 0 AS n");
+
 const kinds = {
   driver: (config) => ({
     db: createClient(config),
     count: async (tx) => (await tx.execute("SELECT count(*) FROM Author")).rows[0][0],
     add: (tx, name) => tx.execute(add(name)),
+    run: (tx, sql) => tx.execute(sql),
     options: "concurrent",
   }),
   drizzle: (config) => ({
     db: drizzle({ connection: config }),
     count: async (tx) => (await tx.select({ n: count() }).from(authors))[0].n,
     add: (tx, name) => tx.insert(authors).values({ name }),
+    run: (tx, sql) => tx.run(sql),
   }),
   prisma: (config) => ({
     db: new PrismaClient({ adapter: new PrismaLibSql(config) }),
     count: (tx) => tx.author.count(),
     add: (tx, name) => tx.author.create({ data: { name } }),
+    run: (tx, sql) => tx.$executeRawUnsafe(sql),
     options: { maxWait: 120_000, timeout: 120_000 },
   }),
 };
@@ -65,6 +70,22 @@ for (const kind of Object.keys(kinds)) {
       [false, false, true],
     );
   });
+
+  for (const hasWritten of [false, true]) {
+    test(`${kind}: a conflict that is caught ${hasWritten ? "after" : "at"} the first write leads to another try`, async () => {
+      const { db, count, run, options, begins } = await start(kind);
+      const work = async (tx) => {
+        await count(tx);
+        if (hasWritten) await run(tx, "UPDATE Other SET n = 1");
+        if (begins.length < 2) await outside.execute(add("outside"));
+        // It takes the lock, and so finds the conflict. Drizzle's savepoint hides that behind an error of its own.
+        const copy = (within) => run(within, "INSERT INTO Author (name) SELECT 'within'");
+        await (kind === "drizzle" ? tx.transaction(copy) : copy(tx)).catch(() => {});
+      };
+      await retryTransaction(db, work, options);
+      assert.deepEqual(await names(), ["outside", "within"]);
+    });
+  }
 
   test(`${kind}: no other failure leads to another try`, async () => {
     const { db, add: addWithin, options, begins } = await start(kind, { losesCommits: true });

@@ -29,6 +29,9 @@ const RAW_CODES = {
   SQLITE_CONSTRAINT_DATATYPE: 3091,
 };
 
+/** Prisma keeps only an error's message. */
+export const CONFLICT = /database is locked: (this transaction conflicts|another transaction committed after)/;
+
 export class LibsqlError extends Error {
   /** A `file:` URL's errors are those of libSQL's own client. @param {unknown} error */
   static [Symbol.hasInstance](error) {
@@ -110,8 +113,10 @@ export function hasCode(error, ...codes) {
 
 /**
  * Whether SQL refused the statement, in an answer that the driver has read. Any other failure may have lost the stream.
+ * A conflict doesn't count, since all of its transaction must run again.
  * @param {unknown} error
  */
 export function isSqlError(error) {
-  return error instanceof Error && "code" in error && /^(SQL|ARGS_)/.test(String(error.code));
+  if (!(error instanceof Error && "code" in error)) return false;
+  return /^(SQL|ARGS_)/.test(String(error.code)) && !CONFLICT.test(error.message);
 }

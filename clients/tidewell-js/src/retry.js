@@ -1,12 +1,11 @@
 // Runs a transaction's function again after a conflict.
 
 import { transaction } from "./block.js";
+import { CONFLICT } from "./errors.js";
 import { TAKE_LOCK } from "./protocol.js";
 
 /** The last one takes the write lock as it begins, so it can't conflict. */
 const TRIES = 3;
-/** Prisma keeps only an error's message. */
-const CONFLICT = /database is locked: (this transaction conflicts|another transaction committed after)/;
 const CAUSES_MAX = 8;
 
 /**

@@ -38,7 +38,7 @@ async fn the_driver_runs_a_transaction_again_after_a_conflict() {
     api.database("shop").run(SCHEMA).await;
     let mut program = command(folder, "node retry.js");
     program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
-    assert!(succeeds(&mut program).await.contains("pass 9"));
+    assert!(succeeds(&mut program).await.contains("pass 15"));
 }
 
 /// An open bug: the driver holds Python's global lock while it waits, so the thread that has the write lock can't go on.
