@@ -96,3 +96,10 @@ The goal was 0.6, and the figures in bold miss it.
 The drivers' calls run a function three times at most, the last under `BEGIN EXCLUSIVE`. That waits for all open claims to end, so it is dear, and the second try doesn't use it.
 In Python the decision rests on what the stream has seen, and not on the exception. Django's `on_commit` hooks run after the commit and can raise a conflict of their own, and a rerun would then commit twice.
 Drizzle and Prisma choose their own `BEGIN`, so the driver lets a first statement of `BEGIN EXCLUSIVE` replace it. Prisma reports a statement's conflict as a time-out, and keeps the server's message only in `meta`.
+
+## Second reader
+
+[Tests on real processes](../../measurements/claims-tested.md) found the invariants to hold. Open transactions finish under a budget only for a second, as they do without claims.
+
+Of the tests that this work changed, `serial.rs` is stricter, and `counters.rs` and the feed's are as strict. `concurrent.rs` now runs on a paused clock, so it wouldn't notice a needless wait, but `claims.rs` times those.
+The cluster's test of the setting, and Python's test of a transaction that ends before its commit, had moved the loser's write to a table that they never read. Both now check that it wasn't stored.

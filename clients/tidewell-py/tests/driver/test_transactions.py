@@ -197,7 +197,7 @@ def test_a_transaction_that_ends_before_its_commit_is_not_in_doubt(cluster, plac
     cluster.call(f"databases/{place[0].split('/')[-2]}/suspend", {"evict": True})
     assert code(db.execute, ADD, [3]) == code(db.commit) == "TRANSACTION_ABORTED"
     db.rollback()
-    assert stored() == [2]
+    assert (stored(), db.execute("SELECT * FROM other").fetchall()) == ([2], [])
 
 
 @pytest.mark.parametrize("sql", ["ROLLBACK SAVEPOINT a", 'ROLLBACK "a"', "ROLLBACK; INSERT INTO t VALUES (2)"])

@@ -42,6 +42,7 @@ async fn the_setting_takes_effect_at_once_and_outlasts_a_restart() {
             cluster.restart(&node).await;
         }
         assert_eq!(shop.value("SELECT n FROM t WHERE id = 1").await, 2 * round);
+        assert_eq!(shop.value("SELECT n FROM other").await, 0);
         assert_eq!(shop.rows("SELECT * FROM t ORDER BY id DESC LIMIT 2").await, json!([told[1], told[0]]));
     }
 }
