@@ -244,7 +244,7 @@ mod tests {
         let call = async |number: u64| {
             sleep(Duration::from_micros(500 * number)).await;
             let began = Instant::now();
-            pace.run(&grant, 8, sleep(catalog_time)).await.is_err()
+            pace.run(&grant, 8, async { sleep(catalog_time).await }).await.is_err()
                 || began.elapsed() > 2 * SLOW + catalog_time
         };
         join_all((0..10_000).map(call)).await.into_iter().filter(|is_held| *is_held).count()
