@@ -13,3 +13,5 @@ Refusing every such deletion until then would have stopped a new copy's plain `D
 **Cost.** A few bytes in each row of the catalog. In an older database, a new copy's first pushes can be refused needlessly.
 
 **Tests.** `nor_does_one_that_has_never_pushed`, which was expected to fail, and `only_an_older_copy_that_may_rely_on_its_triggers_starts_afresh`, with both real clients.
+
+**The second reading** was of the code alone, and found no hole in the row's note. The state machine sets it from the table's version, so a replay agrees. A reset gives a new row the note together with the old tokens, but its older copies must start afresh.

@@ -12,3 +12,5 @@ The spare was over 20 ms late, and the same three nodes were chosen again. The w
 Only the choice among nodes that have opened the segment changes, so no rule of safety does.
 
 **Tests.** That scene, which now passes 24 seeds of 24, and `a_writer_soon_leaves_two_stalled_disks_for_a_spare_that_is_further_away`, which failed on its first seed before.
+
+**The second reading.** It holds. A seat still needs its own machine and enough zones. Roomy nodes are counted one by one, so together they may not span the zones, or may be silent. That costs at most the 620 ms, which is within an opening's 2 s. [21,000 new seeds](../../measurements/the-leader-and-its-terms-tested.md) of the log's simulator kept every promise.

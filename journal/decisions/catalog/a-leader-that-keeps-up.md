@@ -80,3 +80,13 @@ A restore, an erasure, a token and a budget are commands like any other. A new l
 | A take-over in one command | The term must be raised before the seal, and the segment's end recorded after it |
 | A lane for take-overs that a client waits for | The leader starts only 256 of its own while commands queue, so a client's waits behind at most one entry of those |
 | Decoded rows in the cache | Decoding is a tenth of the leader's time, spread over all its threads. An awake row would take three times the memory |
+
+## The second reading
+
+The argument holds, and [real processes](../../measurements/the-leader-and-its-terms-tested.md) showed no lost chore, lost or doubled command, or missing audit entry, also beside 937884c9.
+
+- No kind of chore can starve another, since each has its own turns and keeps at least 16. A scan passes a row over only for a review that saw the changed fleet, and a newer change of that row is then still in the inbox.
+- A batch of audit entries that is refused in part is sent again whole. That is safe: an entry is keyed by its id, and a late copy can't replace a status. The old release takes such batches too, and `Stalls` waits for version 9.
+- Stalls only lengthen the patience for a missed node, so they can't keep a silent one alive past the usual deadline.
+- The rule for zones counts nodes that died long ago. So while most of a large zone stays dead and isn't retired, its other nodes have the least patience, and count as missed whenever the rule begins to hold again. That can cost a needless take-over. Four tries caused none that lasted.
+- A team's window takes a quick refusal for a quick catalog. This was only read.

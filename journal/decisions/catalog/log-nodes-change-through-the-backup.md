@@ -77,3 +77,5 @@ A second reader found no hole beyond that of the note, which was then only tried
 
 - The rewritten scene in `half_roll_overs.rs` is stricter than the old one, since notes no longer admit a node. It checks that the node is listed as down, and `arrivals.rs` checks that it takes no commit. No test now covers the wait of an undrain before version 9.
 - The deleted script did ask for what the rule forbids. Its replacement checks the rule, but stops short of the rebuild that the script ended with.
+
+The required note was later read again, and tried [on real processes](../../measurements/the-leader-and-its-terms-tested.md). A catalog on disks from before three arrivals acknowledged nothing while those nodes and the store were down, and was then rebuilt with every row. The rule for at most two admitted machines was only read.

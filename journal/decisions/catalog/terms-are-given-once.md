@@ -141,3 +141,5 @@ This reading was of the code and the scenes, and not on real processes. The scen
 | a rebuilt catalog refuses the lost one's `Create` | every caller sends one id once, and draws a new id to try again. But the check began only with the first fence, and a rebuild that finds no backup has no version yet, so it counted as none | **refuted** for that case. A sender now names even era 0, and a named era is always checked |
 | the catalog may rebuild itself after 4,096 fences | it might throw away a sound table for a backup that lags or is damaged. It doesn't: `reach::secure` first reads the backup back, and writes what that lacks. Rows whose count of fences is above the new one are all written again by `revive`. A rebuilt catalog can't loop, since its count is 1 | holds. That one restart waits for a store that takes uploads, and restarts every compute |
 | a creation's note has its audit entries | a note that doesn't fit is refused, so the call gets `OUTCOME_UNKNOWN`. The note's index is read after the entry was recorded, so a backup that reaches it has the entry | holds |
+
+A third reader found no hole either, and ran forgotten wakes and take-overs [on real processes](../../measurements/the-leader-and-its-terms-tested.md), with old disks, rebuilds and a store that was down. No acknowledged row was lost. Slow syncs and the limit of fences are still shown only by scenes.

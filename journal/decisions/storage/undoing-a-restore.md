@@ -93,3 +93,8 @@ Such a position also needs its target's epoch, which a pin at the restore has ne
 | a dropped table's lost pack | stricter: it requires the refusal. The script's control is the first step of the next scene |
 | commits after an undo and a `VACUUM` | stricter: the first `VACUUM` must succeed too. The pack is lost after the first restore, since that would now be refused |
 | a replica's added column | it requires a refusal that leaves the file as it was, where the script asked for equal values, which no replica can give. It uses the tests' own client in place of libSQL's, and only the default `0.00`; `1.0` is tried on a new replica alone |
+
+## A third reading of that pin
+
+The fix only makes a pin hold more, so it can lose nothing. [On real processes](../../measurements/the-leader-and-its-terms-tested.md), every branch that was made at an undo's position had the right rows. Those runs don't show that the mended case was reached, so the ledger's test is still its only proof.
+They did show that the first `VACUUM` after an undo can give `DAMAGED`, if nothing has yet found the garbled free pages. The next one succeeds.
