@@ -40,3 +40,7 @@ The age of a token is checked against the first change that its own filter passe
 ## What it costs
 
 In one run on four shared cores, a first load of 200,000 rows of 110 bytes took 0.85 s. With a filter that passes 200 of them it took 0.69 s, since the read is the same. Many shapes that wait on one busy table haven't been measured.
+
+## Second reader
+
+The design is sound, and invariants 3 to 6 held [on real processes](../../measurements/shapes-parquet-and-budgets-tested.md). Invariant 1 failed in UTF-16 databases, and a filter could outrun its time within one row. Both are fixed. A browser can still keep its team's four turns at filtering busy, for about 10 s a call.

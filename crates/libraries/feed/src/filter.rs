@@ -20,6 +20,9 @@ use crate::value::Value;
 const SQL_BYTES_MAX: usize = 8 << 10;
 /// A match takes the product of this and the text's length, and can't be interrupted.
 const PATTERN_BYTES_MAX: usize = 100;
+/// For one row, in bytes gone through. SQLite looks at the clock only where its program jumps, which may be never in a row.
+const WORK_MAX: usize = 1 << 31;
+const TOO_COSTLY: &str = "it takes too much time or memory";
 const FUNCTIONS: [&str; 15] = [
     "->",
     "->>",
@@ -62,12 +65,12 @@ impl Condition<'_> {
         })
     }
 
-    /// Refuses what SQLite's authorizer doesn't hear of.
-    fn check_text(&self) -> Result<(), Error> {
+    /// Refuses what SQLite's authorizer doesn't hear of. Gives about how many times it may go through a value.
+    fn check_text(&self) -> Result<usize, Error> {
         if self.sql.len() > SQL_BYTES_MAX {
             return Err(refusal(format_args!("it is over {SQL_BYTES_MAX} bytes")));
         }
-        let (mut depth, mut all) = (0, tokens(self.sql).peekable());
+        let (mut depth, mut walks, mut all) = (0, 0, tokens(self.sql).peekable());
         while let Some(token) = all.next() {
             depth += token.nesting();
             let next = all.peek().map_or("", |it| it.text);
@@ -89,8 +92,9 @@ impl Condition<'_> {
                     "a pattern must be a string or a parameter of at most {PATTERN_BYTES_MAX} bytes"
                 )));
             }
+            walks += 1 + if is_match { pattern_bytes().unwrap_or(0) } else { 0 };
         }
-        Ok(())
+        Ok(walks)
     }
 }
 
@@ -98,10 +102,19 @@ fn refusal(why: impl std::fmt::Display) -> Error {
     Error::Shape(format!("the shape's filter can't be used: {why}"))
 }
 
-/// A database with a table of one row, which has only the columns that are `visible`.
-pub fn scratch(table: &Table, visible: &[usize], deadline: Instant) -> Result<Connection, Error> {
+/// A database with a table of one row, which has only the columns that are `visible`. `encoding` is as in SQLite's header.
+pub fn scratch(
+    table: &Table,
+    visible: &[usize],
+    encoding: u32,
+    deadline: Instant,
+) -> Result<Connection, Error> {
     let make = || {
         let mut scratch = Connection::open_in_memory()?;
+        // It decides how texts sort, and what a cast makes of a blob.
+        if encoding > 1 {
+            scratch.pragma_update(None, "encoding", if encoding == 2 { "UTF-16le" } else { "UTF-16be" })?;
+        }
         // Or else `"owner" = $1` would outlast its column, and compare two texts.
         scratch.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
         scratch.progress_handler(16, Some(move || Instant::now() > deadline))?;
@@ -122,11 +135,14 @@ pub struct Filter<'a> {
     columns: Vec<usize>,
     set: Option<Statement<'a>>,
     test: Statement<'a>,
+    /// How many times the test may go through a value, and the longest that it has apart from the row's.
+    walks: usize,
+    constant_bytes: usize,
 }
 
 impl<'a> Filter<'a> {
     pub fn new(scratch: &'a mut Connection, table: &Table, condition: Condition<'_>) -> Result<Self, Error> {
-        condition.check_text()?;
+        let walks = condition.check_text()?;
         // The columns that are read, or what is wrong.
         let heard = Arc::new(Mutex::new(Ok(Vec::new())));
         let (hearing, mut selects, own) = (heard.clone(), 0, table.name.clone());
@@ -159,8 +175,10 @@ impl<'a> Filter<'a> {
             rusqlite::Error::SqlInputError { msg, .. } => refusal(msg),
             error => refusal(error),
         })?;
+        let mut constant_bytes = condition.sql.len();
         for number in 1..=test.parameter_count() {
             let value = condition.param(test.parameter_name(number).unwrap_or("?"))?;
+            constant_bytes = constant_bytes.max(value.as_bytes().map_or(0, <[u8]>::len));
             test.raw_bind_parameter(number, value).map_err(refusal)?;
         }
         let column = |name: &String| {
@@ -173,14 +191,21 @@ impl<'a> Filter<'a> {
         let settings =
             Vec::from_iter(columns.iter().map(|&it| quoted(&table.columns[it].name) + " = ?")).join(",");
         let set = (!columns.is_empty()).then(|| scratch.prepare(&format!("UPDATE {name} SET {settings}")));
-        Ok(Self { columns, set: set.transpose().map_err(refusal)?, test })
+        Ok(Self { columns, set: set.transpose().map_err(refusal)?, test, walks, constant_bytes })
     }
 
     pub fn passes(&mut self, row: &Row<'_>) -> Result<bool, Error> {
+        let length = |&column: &usize| match &row.values[column] {
+            Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
+            _ => 0,
+        };
+        if self.walks * self.columns.iter().map(length).fold(self.constant_bytes, usize::max) > WORK_MAX {
+            return Err(refusal(TOO_COSTLY));
+        }
         // SQLite's own words might quote a row that the client may not see.
         self.run(row).map_err(|error| match error.sqlite_error_code() {
             Some(rusqlite::ErrorCode::OperationInterrupted | rusqlite::ErrorCode::OutOfMemory) => {
-                refusal("it takes too much time or memory")
+                refusal(TOO_COSTLY)
             }
             _ => refusal("it fails on a row, as a function of JSON does on other text"),
         })

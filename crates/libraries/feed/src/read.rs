@@ -41,8 +41,8 @@ pub enum Change<'a> {
 
 /// Hears of a commit only if that has changed something that is wanted.
 pub trait Sink: Send {
-    /// Hears of each wanted table that exists where the read starts.
-    fn start(&mut self, _table: &Arc<Table>) {}
+    /// Hears of each wanted table that exists where the read starts. `encoding` is as in SQLite's header.
+    fn start(&mut self, _table: &Arc<Table>, _encoding: u32) {}
     fn is_full(&self) -> bool;
     /// A transaction begins, or goes on from an earlier call.
     fn begin(&mut self, position: Position, committed_at: Timestamp);
@@ -134,7 +134,7 @@ pub async fn read<H: History>(
     };
     let mut pages = Pages::new(history, known);
     let mut schema = Arc::new(Schema::at(&mut pages, base, definitions, wanted.tables).await?);
-    schema.tables.iter().for_each(|(_, table)| sink.start(table));
+    schema.tables.iter().for_each(|(_, table)| sink.start(table, schema.header.encoding));
     let mut reader = Reader { pages, sink, place, is_open: false };
     if reader.place.is_in_snapshot() {
         reader.open();

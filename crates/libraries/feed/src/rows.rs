@@ -12,6 +12,8 @@ use crate::value::Value;
 pub struct Rows {
     /// Absent if there is no such table.
     pub(crate) table: Option<Arc<Table>>,
+    /// As in SQLite's header.
+    pub(crate) encoding: u32,
     pub(crate) changes: Vec<RowChange>,
     /// The table has been dropped or made, or has other columns. The changes are then of no use.
     pub is_redefined: bool,
@@ -35,6 +37,7 @@ impl Rows {
         let commit = (Position(0), Timestamp(0));
         Self {
             table: None,
+            encoding: 0,
             changes: Vec::new(),
             is_redefined: false,
             bytes: 0,
@@ -58,8 +61,8 @@ impl Rows {
 }
 
 impl Sink for Rows {
-    fn start(&mut self, table: &Arc<Table>) {
-        self.table = Some(table.clone());
+    fn start(&mut self, table: &Arc<Table>, encoding: u32) {
+        (self.table, self.encoding) = (Some(table.clone()), encoding);
     }
 
     fn is_full(&self) -> bool {

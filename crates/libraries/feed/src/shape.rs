@@ -118,7 +118,7 @@ impl Shape {
         let columns = self.asked.columns_among(table, &allowed)?;
         *schema = schema_of(table, &columns);
         let open = |selection: &Selection, visible| {
-            selection.filter.as_ref().map(|_| scratch(table, visible, deadline))
+            selection.filter.as_ref().map(|_| scratch(table, visible, rows.encoding, deadline))
         };
         let mut scratches =
             [open(&self.allowed, &all).transpose()?, open(&self.asked, &allowed).transpose()?];

@@ -2,6 +2,7 @@
 
 mod host;
 mod random_sql;
+mod shapes;
 
 use std::sync::atomic::Ordering::Relaxed;
 
