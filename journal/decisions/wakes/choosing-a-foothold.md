@@ -87,5 +87,15 @@ Fully cold first answers had a p99 of 805 and 947. Each day's upkeep read 104 MB
 At 74f75974, alone on that machine, `storm --idle --streamed --sizes-mb 256 --population 900 --wakes 600 --follow-ups 100 --writers 100 --seconds 15 --link-mb 200` gave 123 / 284 by key, 161 / 298 by index, 196 / 298 for a transaction, and 273 / 705 for a join after a row.
 Those databases were new copies, with 9.1% on disk. An earlier run of `storm --idle` had failed, and this one didn't. Its defaults need over 200 GB of tier, which may be why.
 
-**Not measured:** the `s3` profile, 0.3.0 in the same run, residents, wakes a second, 1 GB/s, and a real application. Databases that grew through SQL were tested only in the simulator, at 37 MB.
+These single runs had `tracker` and `market` at 1 GiB, on four cores of a machine at a load of over 100. The build had the new ranking and guesses, and not the second home's larger share.
+
+| first page | sessions | measured | 0.3.0 |
+| --- | --- | --- | --- |
+| idle on the `s3` profile, a new user | 16 | 222 / 347 | |
+| the same after an import | 8 | 283 / 360 | |
+| a resident | 24 | 115 / 180 | 124 / 182 |
+
+Nothing was built for residents. Their routes already bring a descent's pages together, and the listing that confirms their objects already begins with the wake.
+
+**Not measured:** idle databases beside 0.3.0 in one run, wakes a second, 1 GB/s, and a real application. Databases that grew through SQL were tested only in the simulator, at 37 MB.
 There, 21 jobs that only write left 7.1% on the disks, because of the tier's sectors. A small database now leaves an eighth of its claim for those.
