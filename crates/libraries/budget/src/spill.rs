@@ -5,17 +5,15 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use tidewell_core::fingerprint;
 
+use crate::blocks::{BLOCK_BYTES, Blocks};
 use crate::budget::Budget;
 
-const BLOCK_BYTES: usize = 4096;
-
 pub struct SpillFile {
-    file: std::fs::File,
+    blocks: Blocks,
     /// By block number. Blocks are written whole, and one that isn't here is zeros.
     checksums: BTreeMap<u32, u32>,
     budget: Arc<Budget>,
@@ -46,7 +44,7 @@ fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u32, usize, Range
 impl SpillFile {
     pub fn new(budget: &Arc<Budget>) -> io::Result<Self> {
         Ok(Self {
-            file: tempfile::tempfile_in(&budget.config.spill_dir)?,
+            blocks: Blocks::new(&budget.config.spill_dir)?,
             checksums: BTreeMap::new(),
             budget: budget.clone(),
             counted_bytes: 0,
@@ -59,7 +57,7 @@ impl SpillFile {
                 bytes.fill(0);
                 continue;
             };
-            self.file.read_exact_at(bytes, u64::from(block) * BLOCK_BYTES as u64)?;
+            self.blocks.read(block, bytes)?;
             if fingerprint(bytes) != expected {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the disk gave back other bytes"));
             }
@@ -68,7 +66,7 @@ impl SpillFile {
     }
 
     fn write_blocks(&mut self, first: u32, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, u64::from(first) * BLOCK_BYTES as u64)?;
+        self.blocks.write(first, bytes)?;
         self.checksums.extend((first..).zip(bytes.chunks(BLOCK_BYTES).map(fingerprint)));
         Ok(())
     }
@@ -112,9 +110,9 @@ impl SpillFile {
 
     /// What is left of the last block keeps its bytes.
     pub fn truncate(&mut self, length: u64) -> io::Result<()> {
-        let blocks = length.div_ceil(BLOCK_BYTES as u64);
-        self.checksums.split_off(&(blocks as u32));
-        self.file.set_len(blocks * BLOCK_BYTES as u64)
+        let count = length.div_ceil(BLOCK_BYTES as u64) as u32;
+        self.checksums.split_off(&count);
+        self.blocks.truncate(count)
     }
 }
 
@@ -138,7 +136,7 @@ mod tests {
         let mut spill = SpillFile::new(&budget).unwrap();
         spill.write(0, &new, 0).unwrap();
         spill.read(0, &mut [0]).unwrap();
-        spill.file.write_all_at(&old, 0).unwrap();
+        spill.blocks.write(0, &old).unwrap();
         assert!(spill.read(0, &mut [0]).is_err_and(|error| is_damage(&error)));
     }
 }
