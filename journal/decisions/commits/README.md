@@ -23,6 +23,7 @@
 - [A position names one state: rewinds, holes and accepted losses](rewinds.md)
 - [Where a roll-over closes the old segment](roll-over.md)
 - [Settling a segment before the catalog ends it](settling-segments.md)
+- [Hot writers start without waiting for their fill](starting-hot-writers.md)
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
 - [Ten hot writers, and where their CPU still goes](ten-hot-writers.md)
 - [A third witness for every answer](third-witness.md)
