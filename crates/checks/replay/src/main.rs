@@ -123,6 +123,7 @@ async fn run(options: Options) -> Result<()> {
         shape: Some(TreeShape::SQLITE),
         lesson: None,
         scratch: &scratch,
+        is_past_0_3: true,
     };
     let upload = async |depth| timeline.upload(plan(depth)).await.map(|head| timeline.recorded(head));
     let (mut mb, mut counted_from, mut last) = (0.0, None, (0.0, spent(&store)?));

@@ -20,6 +20,7 @@ struct Story {
     timeline: Timeline,
     now: Timestamp,
     pins: Vec<Position>,
+    is_past_0_3: bool,
 }
 
 fn image(fill: u8) -> Bytes {
@@ -34,7 +35,14 @@ impl Story {
     async fn with(options: StoreOptions) -> Self {
         let store = Store::new(Arc::new(InMemory::new()), options);
         let timeline = Timeline::open(&store, DATABASE, PageSize::DEFAULT, None).await.unwrap();
-        Self { database: DATABASE, store, timeline, now: Timestamp(1000), pins: Vec::new() }
+        Self {
+            database: DATABASE,
+            store,
+            timeline,
+            now: Timestamp(1000),
+            pins: Vec::new(),
+            is_past_0_3: true,
+        }
     }
 
     async fn commit(&self, body: Body) -> Position {
@@ -71,6 +79,7 @@ impl Story {
             shape: None,
             lesson: None,
             scratch,
+            is_past_0_3: self.is_past_0_3,
         };
         self.timeline.recorded(self.timeline.upload(upload).await.unwrap());
     }
@@ -145,9 +154,9 @@ async fn a_pack_that_a_restore_uses_again_outlives_the_volume_of_its_first_use()
     story.assert_stored(DATABASE, &head, restored, 1).await;
 }
 
-#[tokio::test]
-async fn a_branch_still_borrows_the_packs_that_a_restore_uses_again() {
-    let mut story = Story::begin(128).await;
+/// Gives the head of a branch that has left its parent's packs and gone back to them, once its first epoch has expired.
+async fn branch_with_its_loans_restored(is_past_0_3: bool) -> Head {
+    let mut story = Story { is_past_0_3, ..Story::begin(128).await };
     let target = story.fill(1).await;
     story.upload(Depth::Checkpoint).await;
     story.database = DatabaseId(2);
@@ -166,6 +175,20 @@ async fn a_branch_still_borrows_the_packs_that_a_restore_uses_again() {
     let head = story.timeline.head().unwrap();
     assert!(head.reference().floor > target);
     assert_eq!(loans(&head).await.unwrap(), borrowed);
+    head
+}
+
+#[tokio::test]
+async fn a_branch_still_borrows_the_packs_that_a_restore_uses_again() {
+    let head = branch_with_its_loans_restored(true).await;
+    assert!(head.whole_ledger().await.unwrap().epochs().last().unwrap().has_pointers());
+}
+
+#[tokio::test]
+async fn such_a_restore_leaves_the_gap_that_0_3_knows_it_by_while_that_may_run() {
+    let head = branch_with_its_loans_restored(false).await;
+    let end = head.whole_ledger().await.unwrap().epochs().last().unwrap().end();
+    assert!(end.position < head.root.epoch.start.position);
 }
 
 #[tokio::test]

@@ -277,6 +277,7 @@ impl World {
             shape: Some(SHAPE),
             lesson: lesson.clone(),
             scratch,
+            is_past_0_3: true,
         };
         if depth == Depth::Checkpoint && self.rng.random() {
             // Records may run past a closed span, before its checkpoint is made and after.

@@ -71,8 +71,16 @@ impl Story {
         let retention = &Retention { now: Timestamp(1), history_ms: 0, grace_ms: 0, hold: None, pins: None };
         let (generation, scratch) = (Generation(1), &std::env::temp_dir());
         let shape = self.shape;
-        let upload =
-            Upload { depth, log_bytes_max: usize::MAX, generation, retention, shape, lesson: None, scratch };
+        let upload = Upload {
+            depth,
+            log_bytes_max: usize::MAX,
+            generation,
+            retention,
+            shape,
+            lesson: None,
+            scratch,
+            is_past_0_3: true,
+        };
         match self.timeline.upload(upload).await {
             Ok(head) => _ = self.timeline.recorded(head),
             Err(error) if error.is_damage() => return false,

@@ -9,6 +9,7 @@ use tidewell_layer_format::{Point, Retention};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
 use tidewell_wire::page::{Branch, FindTime, PageError, RehearseRestore, Rehearsed};
+use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -85,6 +86,7 @@ async fn rehearse(
         shape: Some(server.shape),
         lesson: None,
         scratch: &server.node.args.data_dir,
+        is_past_0_3: server.node.versions().may_use(Version::RELEASE_0_4),
     };
     match Box::pin(timeline.rehearse_restore(position, upload, reads, &suspects::all(&database))).await {
         Ok(point) => Ok(point),

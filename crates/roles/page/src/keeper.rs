@@ -160,10 +160,19 @@ impl<'a> Keeper<'a> {
     }
 
     fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, lesson: Option<Lesson>) -> Upload<'b> {
-        let Terms { scratch, shape, .. } = self.station.terms();
+        let Terms { scratch, shape, is_past_0_3, .. } = self.station.terms();
         let log_bytes_max = schedule::log_bytes_max(&self.timeline.backlog(), &self.station.demands());
         let lesson = lesson.map(Arc::new);
-        Upload { depth, log_bytes_max, generation: self.generation, retention, shape, lesson, scratch }
+        Upload {
+            depth,
+            log_bytes_max,
+            generation: self.generation,
+            retention,
+            shape,
+            lesson,
+            scratch,
+            is_past_0_3,
+        }
     }
 
     async fn checkpoint(&self) -> anyhow::Result<()> {

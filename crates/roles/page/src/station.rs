@@ -45,6 +45,8 @@ pub struct Terms<'a> {
     pub awake_history_ms: u64,
     /// How long after a deleted database's objects are gone its keys are listed for the last time.
     pub last_look_ms: u64,
+    /// As for an [`Upload`](tidewell_layer_writer::Upload).
+    pub is_past_0_3: bool,
 }
 
 pub enum Event {
@@ -116,6 +118,7 @@ impl Station {
             upload_age_ms: options.upload_age_ms,
             awake_history_ms: AWAKE_HISTORY_MS,
             last_look_ms: options.last_look_ms(),
+            is_past_0_3: node.versions().may_use(Version::RELEASE_0_4),
         }
     }
 

@@ -124,7 +124,9 @@ impl Timeline {
                     Some((_, snapshot)) => snapshot,
                     None => Box::pin(self.fold(base.clone(), span, upload)).await?,
                 };
-                draft.note_restore(*point, target.position);
+                if upload.may_note_restore(&snapshot) {
+                    draft.note_restore(*point, target.position);
+                }
                 draft.begin_epoch(*point, snapshot.clone());
                 made = Some((target.position, snapshot));
             } else {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tidewell_core::{DatabaseId, Generation, Position, TreeShape};
 use tidewell_layer_format::{Chunk, Error, Extent, GroupKey, Point, Records, Result, Retention, Sheet};
-use tidewell_layer_reader::{Head, Reader, Shelf, Span, Store};
+use tidewell_layer_reader::{Head, Reader, Shelf, Snapshot, Span, Store};
 
 use super::strays::Strays;
 use super::{State, Timeline, Unuploaded};
@@ -45,6 +45,16 @@ pub struct Upload<'a> {
     /// What this wake has read, for the hot set.
     pub lesson: Option<Arc<Lesson>>,
     pub scratch: &'a Path,
+    /// Whether no page server of 0.3.0 can come to read the head.
+    pub is_past_0_3: bool,
+}
+
+impl Upload<'_> {
+    /// Whether a restore to this snapshot may leave a pointer in place of a gap in the log. 0.3.0 knows a restore only
+    /// by the gap, and would give back the [loans](crate::loans()) that it uses again.
+    pub(super) fn may_note_restore(&self, snapshot: &Snapshot) -> bool {
+        self.is_past_0_3 || snapshot.outline.packs.iter().all(|pack| pack.owner.is_none())
+    }
 }
 
 /// What one point of a log is to hold.
@@ -213,7 +223,9 @@ impl Timeline {
             };
             if let Span::Restore(point, target) = &span {
                 draft.unbind_all().await?;
-                draft.note_restore(*point, target.position);
+                if upload.may_note_restore(&snapshot) {
+                    draft.note_restore(*point, target.position);
+                }
             }
             draft.begin_epoch(span.end(), snapshot);
         } else if upload.depth == Depth::Settle {

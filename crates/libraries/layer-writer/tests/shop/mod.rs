@@ -153,6 +153,7 @@ impl Shop {
             shape: self.shape,
             lesson: None,
             scratch,
+            is_past_0_3: true,
         };
         let head = timeline.upload(upload).await.unwrap();
         self.head = Some(head.reference().clone());
