@@ -1,6 +1,7 @@
 # Nodes, drains and wakes
 
 - [A compute that lost full packets kept its work](bug-compute-that-loses-large-packets-keeps-its-work.md)
+- [A dialer took any role for the node that it wanted](bug-dialer-takes-any-role.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)

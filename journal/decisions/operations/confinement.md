@@ -36,3 +36,8 @@ Landlock can't tell addresses apart, so a node can connect anywhere. The loader 
 On Linux 7.3, whose Landlock has version 11, and on x86-64 only. Under `strace`, five roles took an import, an export, a sort and a cold wake, and the only refused call was `clone3`. A page server with a `credential_process` started again in place, and read from the store through the same helper. A fault run with power cuts, full disks and a rebuild logged no refusal.
 
 A file system that is unmounted under a running node leaves a folder that the node may not write. That is better than before, when it would have written to the disk beneath.
+
+## Second reader
+
+The second invariant holds for the four rotations in the table, [on running gateways too](../../measurements/roles-and-confinement-tested.md). It doesn't for a folder that is replaced by a rename, or for a link further up the path. A rule that covered those would open the folder above, which may hold other roles' files. The node warns and keeps what it has, and the manual now says so.
+A folder that is a link opens everything beside its target. The manual didn't say that either.

@@ -54,3 +54,16 @@ A cluster of 0.3.0 with two gateways went through six rolls under one writer: th
 
 The first count of a commit's instructions rose from 193,951 to 199,365, over its budget. I guessed at the router's checks, wrongly: about 3,900 were Ed25519. Nodes open some links only in a cluster's first seconds, and the run with commits lasted long enough to meet those, where the run that it is compared with didn't. Both now wait 5 s first. No signature is then left in the difference, and a commit takes 193,914.
 Each new link pays for two signatures and two checks. A wake uses links that are already open, except for the first between two nodes.
+
+## Second reader
+
+**The handshake is sound.** A signature covers the side, both greetings and the TLS session, so it can't be reflected or replayed. Stripping a role changes a greeting that either proof covers, and a role's file can't make or take a proof of the secret.
+But [no dialer used the role that it proved](../../bugs/nodes/bug-dialer-takes-any-role.md), which is now fixed.
+
+**A name keeps its role: sound.** A heartbeat must name its sender's proved role, and only a gateway retires a node. The rule guards the fleet's list alone, and so needed that fix beside it. It had no test, and now has `a_name_keeps_its_role_until_it_is_retired`.
+
+**The wait in the count of instructions is fair.** It is simulated time, it comes before the work in all three runs alike, and no budget or workload changed. A handshake that commits caused would still be counted. I didn't run the count again.
+
+**The tests of the unit and the chart are as strict as before.** The first still ties the unit's file and group to the manual's commands, for one role. The second gives each pod only the Secret that the chart names for it. The chart's older `credentialsSecret` is now only rendered, and never run.
+
+[What was tried from outside](../../measurements/roles-and-confinement-tested.md).

@@ -71,6 +71,8 @@ thread_local! {
 pub(crate) struct Target {
     /// Absent if any node will do.
     pub node: Option<NodeName>,
+    /// Absent if any role will do.
+    pub role: Option<Role>,
     pub address: String,
 }
 

@@ -24,14 +24,16 @@ const REDIAL_AFTER: Duration = Duration::from_millis(20);
 const OPENING_WAIT_MAX: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 
+type Addressee = (Option<NodeName>, Option<Role>);
+
 #[derive(Clone)]
 pub struct Network(Arc<Shared>);
 
 struct Shared {
     connector: Arc<Connector>,
     router: SetOnce<Router>,
-    /// By the node that each is meant for, and then by its address.
-    dialed: RwLock<HashMap<Option<NodeName>, HashMap<String, Link>>>,
+    /// By whom each is meant for, and then by its address.
+    dialed: RwLock<HashMap<Addressee, HashMap<String, Link>>>,
     flusher: Arc<Flusher>,
 }
 
@@ -144,35 +146,41 @@ impl Network {
     }
 
     /// The link to a node, dialed if need be. Messages wait in it while it opens, and fail unsent if another node answers.
-    pub fn link(&self, name: &NodeName, address: &str) -> Link {
-        self.link_for(Some(name.clone()), address)
+    pub fn link(&self, name: &NodeName, role: Role, address: &str) -> Link {
+        self.link_for((Some(name.clone()), Some(role)), address)
     }
 
     pub fn link_to(&self, node: &NodeInfo) -> Link {
-        self.link(&node.name, &node.address)
+        self.link(&node.name, node.role, &node.address)
     }
 
     /// For an address that comes with no name, as in `--catalog`. The link ends once the address leads to another process.
-    pub fn link_to_whoever_has(&self, address: &str) -> Link {
-        self.link_for(None, address)
+    pub fn link_to_member(&self, address: &str) -> Link {
+        self.link_for((None, Some(Role::Catalog)), address)
     }
 
-    fn link_for(&self, node: Option<NodeName>, address: &str) -> Link {
+    /// The same for a node of any role, whose answers therefore deserve no trust.
+    pub fn link_to_whoever_has(&self, address: &str) -> Link {
+        self.link_for((None, None), address)
+    }
+
+    fn link_for(&self, addressee: Addressee, address: &str) -> Link {
         let current = |link: &&Link| match link.closed_at() {
             None => true,
             Some(at) => link.peer().is_none() && at.elapsed() < REDIAL_AFTER,
         };
         if let Some(link) =
-            self.0.dialed.read().get(&node).and_then(|links| links.get(address)).filter(current)
+            self.0.dialed.read().get(&addressee).and_then(|links| links.get(address)).filter(current)
         {
             return link.clone();
         }
         let mut dialed = self.0.dialed.write();
-        let dialed = dialed.entry(node.clone()).or_default();
+        let dialed = dialed.entry(addressee.clone()).or_default();
         if let Some(link) = dialed.get(address).filter(current) {
             return link.clone();
         }
-        let target = Target { node, address: address.to_owned() };
+        let (node, role) = addressee;
+        let target = Target { node, role, address: address.to_owned() };
         let link = Link::new(Some(target.clone()), self.0.flusher.clone());
         dialed.insert(address.to_owned(), link.clone());
         let (network, new) = (self.clone(), link.clone());
@@ -214,8 +222,8 @@ impl Network {
                 }
                 Err(late) => {
                     let next = Link::new(Some(target.clone()), self.0.flusher.clone());
-                    let Target { node, address } = target.clone();
-                    self.0.dialed.write().entry(node).or_default().insert(address, next.clone());
+                    let Target { node, role, address } = target.clone();
+                    self.0.dialed.write().entry((node, role)).or_default().insert(address, next.clone());
                     self.run(std::mem::replace(&mut link, next), Err(late.into())).await;
                 }
             }
@@ -282,7 +290,7 @@ mod tests {
     async fn a_dial_that_the_network_turns_back_takes_a_detour() {
         let ((_, server), (_, go_between)) = (node("").await, node("").await);
         let (client, _) = node(&go_between).await;
-        let server = Target { node: Some("node".into()), address: server };
+        let server = Target { node: Some("node".into()), role: None, address: server };
         let dial =
             async |error: io::ErrorKind| client.0.connector.dial(&server, async { Err(error.into()) }).await;
         let detoured = async {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::Incarnation;
 use tidewell_net::{Atlas, CallError, Identity, Link, Network, Router};
 use tidewell_relay::Way;
-use tidewell_wire::callers::Callers;
+use tidewell_wire::callers::{Callers, Role};
 use tidewell_wire::row::Process;
 use tidewell_wire::{Call, Ping};
 use tokio::net::TcpListener;
@@ -114,7 +114,7 @@ impl Scene {
     }
 
     fn link(&self) -> Link {
-        self.client.link(&"node".into(), &self.server)
+        self.client.link(&"node".into(), Role::Compute, &self.server)
     }
 
     async fn until_detour_is(&self, link: &Link, detour: Option<&String>) {
@@ -221,9 +221,9 @@ async fn searches_for_nodes_that_have_stopped_leave_room_for_a_cut() {
     let stopped = futures::future::join_all((0..60).map(|_| listen())).await;
     let search = async {
         loop {
-            stopped
-                .iter()
-                .for_each(|(_, address)| drop(scene.client.link(&"node".into(), &address.to_string())));
+            stopped.iter().for_each(|(_, address)| {
+                drop(scene.client.link(&"node".into(), Role::Compute, &address.to_string()))
+            });
             sleep(Duration::from_millis(100)).await;
         }
     };

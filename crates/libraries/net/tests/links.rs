@@ -2,7 +2,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Incarnation;
 use tidewell_net::{CallError, Identity, Network, Router};
-use tidewell_wire::callers::Callers;
+use tidewell_wire::callers::{Callers, Role};
 use tidewell_wire::row::Process;
 use tidewell_wire::version::{ClusterVersion, Version};
 use tidewell_wire::{Call, Notice, Ping};
@@ -53,7 +53,7 @@ fn echo() -> Router {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_calls_of_every_size_get_their_own_replies() {
-    let link = network("secret", Router::new()).link(&"node".into(), &server(echo()).await);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &server(echo()).await);
     let calls = (0..400usize).map(|i| {
         let (link, bytes) = (link.clone(), Bytes::from(vec![i as u8; i.pow(3) / 50]));
         tokio::spawn(async move { assert_eq!(link.call(&Echo(bytes.clone())).await.unwrap(), bytes) })
@@ -65,7 +65,7 @@ async fn concurrent_calls_of_every_size_get_their_own_replies() {
 async fn a_flow_keeps_its_order_while_others_overtake_a_large_notice() {
     let (sender, mut received) = tokio::sync::mpsc::unbounded_channel();
     let address = server(Router::new().notice(move |Numbered(_, n, _), _| sender.send(n).unwrap())).await;
-    let link = network("secret", Router::new()).link(&"node".into(), &address);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &address);
     link.notify(&Numbered(1, 0, vec![0; 4 << 20].into()));
     link.notify(&Numbered(1, 1, Bytes::new()));
     link.notify(&Numbered(2, 2, Bytes::new()));
@@ -79,16 +79,22 @@ async fn a_call_that_cannot_have_run_says_so() {
     let address = server(echo()).await;
     let stranger = network("another secret", Router::new());
     assert_eq!(
-        stranger.link(&"node".into(), &address).call(&Echo(Bytes::new())).await,
+        stranger.link(&"node".into(), Role::Compute, &address).call(&Echo(Bytes::new())).await,
         Err(CallError::NotSent)
     );
 
     let member = network("secret", Router::new());
-    assert_eq!(member.link(&"node".into(), &address).call(&Ping).await, Err(CallError::Unsupported));
+    assert_eq!(
+        member.link(&"node".into(), Role::Compute, &address).call(&Ping).await,
+        Err(CallError::Unsupported)
+    );
     let unlistened = tokio::net::TcpSocket::new_v4().unwrap();
     unlistened.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = unlistened.local_addr().unwrap().to_string();
-    assert_eq!(member.link(&"node".into(), &address).call(&Ping).await, Err(CallError::Refused));
+    assert_eq!(
+        member.link(&"node".into(), Role::Compute, &address).call(&Ping).await,
+        Err(CallError::Refused)
+    );
 }
 
 #[tokio::test]
@@ -102,7 +108,7 @@ async fn a_call_that_cannot_be_read_fails_alone() {
         type Reply = Bytes;
     }
 
-    let link = network("secret", Router::new()).link(&"node".into(), &server(echo()).await);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &server(echo()).await);
     assert_eq!(link.call(&CutEcho(9)).await, Err(CallError::Unsupported));
     assert_eq!(link.call(&Echo("whole".into())).await.unwrap(), "whole");
 }
@@ -114,7 +120,7 @@ async fn a_newer_release_meets_an_older_one_until_its_cluster_requires_more() {
         let newer = network("secret", Router::new());
         let cluster = Some(ClusterVersion { required, in_use: Version::NEWEST });
         newer.identity().versions.send_modify(|it| (it.newest, it.cluster) = (next, cluster));
-        newer.link(&"node".into(), &address).call(&Echo("hello".into())).await
+        newer.link(&"node".into(), Role::Compute, &address).call(&Echo("hello".into())).await
     };
     assert_eq!(call(Version::NEWEST).await, Ok("hello".into()));
     assert_eq!(call(next).await, Err(CallError::NotSent));
@@ -133,7 +139,7 @@ impl Call for Zeros {
 async fn a_message_that_is_too_large_fails_alone() {
     const TOO_MANY: usize = 193 << 20;
     let address = server(echo().call(|Zeros(bytes)| async move { vec![0; bytes].into() })).await;
-    let link = network("secret", Router::new()).link(&"node".into(), &address);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &address);
     let large = Bytes::from(vec![0; TOO_MANY]);
 
     assert_eq!(link.call(&Echo(large.clone())).await.err(), Some(CallError::NotSent));
@@ -144,7 +150,7 @@ async fn a_message_that_is_too_large_fails_alone() {
 
 #[tokio::test]
 async fn a_burst_of_large_calls_fails_only_those_that_find_no_room() {
-    let link = network("secret", Router::new()).link(&"node".into(), &server(echo()).await);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &server(echo()).await);
     let (small, large) = (Bytes::from("small"), Echo(vec![0; 120 << 20].into()));
     let before = link.call(&Echo(small.clone()));
     let mut burst: Vec<_> = (0..5).map(|_| link.call(&large)).collect();
@@ -162,7 +168,7 @@ async fn a_streamed_call_gets_every_reply_large_or_small() {
             replies.send(&bytes.slice(..length));
         }
     });
-    let link = network("secret", Router::new()).link(&"node".into(), &server(router).await);
+    let link = network("secret", Router::new()).link(&"node".into(), Role::Compute, &server(router).await);
     let replies = link.stream(&Echo(vec![7; 1 << 20].into())).take(3);
     let mut lengths: Vec<_> = replies.map(|reply| reply.unwrap().len()).collect().await;
     lengths.sort();
@@ -176,11 +182,11 @@ async fn a_peer_that_is_slow_to_greet_is_dialed_only_once() {
     let (busy, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), server(echo()).await);
     let (network, front) = (network("secret", Router::new()), busy.local_addr().unwrap().to_string());
     assert_eq!(
-        network.link(&"node".into(), &front).call(&Echo("early".into())).await,
+        network.link(&"node".into(), Role::Compute, &front).call(&Echo("early".into())).await,
         Err(CallError::NotSent)
     );
 
-    let reply = network.link(&"node".into(), &front).call(&Echo("late".into()));
+    let reply = network.link(&"node".into(), Role::Compute, &front).call(&Echo("late".into()));
     let mut first = busy.accept().await.unwrap().0;
     let mut peer = tokio::net::TcpStream::connect(address).await.unwrap();
     tokio::spawn(async move { tokio::io::copy_bidirectional(&mut first, &mut peer).await });
@@ -210,7 +216,7 @@ async fn stale_name() -> String {
 #[tokio::test]
 async fn a_message_reaches_its_node_or_fails() {
     let (network, address) = (network("secret", Router::new()), stale_name().await);
-    let ask = || network.link(&"node".into(), &address).call(&Echo(Bytes::new()));
+    let ask = || network.link(&"node".into(), Role::Compute, &address).call(&Echo(Bytes::new()));
     assert_eq!(ask().await, Err(CallError::NotSent));
     while ask().await.is_err() {
         tokio::task::yield_now().await;

@@ -149,7 +149,7 @@ impl Catalog {
     }
 
     async fn attempt<C: Call>(&self, address: &str, request: &C) -> Result<C::Reply, CallError> {
-        let link = self.network.link_to_whoever_has(address);
+        let link = self.network.link_to_member(address);
         if let Some(allegiance) = &self.allegiance {
             let mut admits = std::pin::pin!(allegiance.admits(&link));
             let is_admitted = match timeout(CONNECT_TIME, &mut admits).await {

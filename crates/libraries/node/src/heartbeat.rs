@@ -120,7 +120,7 @@ fn load(vitals: &Vitals) -> impl PartialEq + use<> {
 
 async fn attend(node: Arc<Node>, network: Network, member: String, mut stall: watch::Receiver<Duration>) {
     loop {
-        let link = network.link_to_whoever_has(&member);
+        let link = network.link_to_member(&member);
         if node.allegiance.admits(&link).await {
             let mut summonses = link.stream(&Attend);
             let obey = async {

@@ -156,7 +156,7 @@ async fn main() -> anyhow::Result<()> {
             .inspect(|request| _ = link.notify(&ToLog { tag, segment, request: request.clone() }));
     }));
 
-    let link = network.link(&"log".into(), &address);
+    let link = network.link(&"log".into(), tidewell_wire::fleet::Role::Log, &address);
     for (tag, writer) in (0..).zip(writers.lock().iter()) {
         let request = Request::Open {
             database: DatabaseId(writer.id),

@@ -32,7 +32,7 @@ fn link_as(cluster: &Cluster, role: Role, to: &str) -> Link {
     let process = Process { node: "tester".into(), incarnation: Incarnation::random() };
     let network = Network::new(Identity { keys, ..Identity::new(process, "") });
     network.route(Router::new());
-    network.link(&to.into(), &cluster.node(to).address)
+    network.link_to_whoever_has(&cluster.node(to).address)
 }
 
 /// Which of these calls the other end has refused. It sends a refusal before it reads on, so a ping's answer comes later.

@@ -143,7 +143,7 @@ impl Connector {
     /// Opens a link. If `socket` is slow to come or to greet, or the network turns it back, a go-between may get there first.
     pub(crate) async fn dial(
         self: &Arc<Self>,
-        Target { node, address }: &Target,
+        Target { node, role, address }: &Target,
         socket: impl Future<Output = io::Result<TcpStream>>,
     ) -> io::Result<Opened> {
         let direct = async {
@@ -168,6 +168,17 @@ impl Connector {
                 tracing::warn!(%node, address, %other, "another node answers at a node's address");
             }
             // A refusal would say that the node is dead, and it may be running where DNS doesn't lead yet.
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
+        // Any node can claim a name, and a go-between can answer by itself.
+        if let Some((meant, proved)) =
+            role.zip(connection.peer.role).filter(|(meant, proved)| meant != proved)
+        {
+            let Process { node: other, incarnation } = connection.peer.process;
+            if self.strangers.lock().insert(other.clone(), incarnation) != Some(incarnation) {
+                let (meant, proved) = (meant.as_str(), proved.as_str());
+                tracing::warn!(address, %other, meant, proved, "a node of another role answers at a node's address");
+            }
             return Err(io::ErrorKind::HostUnreachable.into());
         }
         let link = rand::random();

@@ -63,7 +63,7 @@ impl Watch {
                 found = self.replacement(link, address) => found,
                 found = way_back(&connector, address, stay), if is_detoured => found,
             };
-            if link.peer() != Some(&connection.peer.process) {
+            if link.peer() != Some(&connection.peer.process) || link.peer_role() != connection.peer.role {
                 return Err(io::Error::other(DISPLACED));
             }
             tracing::info!(peer = %connection.peer.process.node, go_between = way.go_between(), "a link moves");

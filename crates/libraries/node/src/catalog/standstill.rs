@@ -70,7 +70,7 @@ impl Catalog {
 
     /// Asks every member. Once most have answered, the rest get only a moment more, since some are likely silent.
     async fn ask_most<C: Call>(&self, within: Duration, request: &C) -> Vec<C::Reply> {
-        let ask = |member: String| self.network.link_to_whoever_has(&member).call(request);
+        let ask = |member: String| self.network.link_to_member(&member).call(request);
         let mut pending: FuturesUnordered<_> = self.members().into_iter().map(ask).collect();
         let (members, mut answers, mut deadline) = (pending.len(), Vec::new(), Instant::now() + within);
         while let Ok(Some(answer)) = timeout_at(deadline, pending.next()).await {

@@ -129,7 +129,7 @@ fn members(node: &Node) -> Vec<String> {
 pub async fn keep(network: Network, node: Arc<Node>) {
     let clock = &node.clock;
     let read = async |member: &String| {
-        let link = network.link_to_whoever_has(member);
+        let link = network.link_to_member(member);
         let sent = clock.uncorrected_ms();
         let time = clock.sure_time().unwrap_or_else(Timestamp::on_this_machine);
         let machine = (node.info.role != Role::Store).then(|| node.info.machine.clone());

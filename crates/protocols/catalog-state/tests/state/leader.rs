@@ -321,6 +321,19 @@ fn a_retired_disk_does_not_take_the_name_of_a_stopped_replacement_elsewhere() {
 }
 
 #[test]
+fn a_name_keeps_its_role_until_it_is_retired() {
+    let (mut catalog, mut fleet) = (Catalog::default(), fleet());
+    catalog.record(&mut fleet);
+    kill(&mut fleet, "page-1");
+    let claimant = NodeInfo { role: Role::Log, ..info("page-1", 2) };
+    assert!(fleet.admits(&info("page-1", 2)));
+    assert!(!fleet.admits(&claimant));
+    let command = Command::Retire { node: "page-1".into(), disk: DiskId(1) };
+    fleet.recorded(&apply(&mut catalog.table, catalog.now, command.into()).node.unwrap());
+    assert!(fleet.admits(&claimant));
+}
+
+#[test]
 fn a_new_leader_acts_on_a_peers_report_unless_the_node_answers_its_probe() {
     let mut catalog = Catalog::default();
     catalog.record(&mut fleet());

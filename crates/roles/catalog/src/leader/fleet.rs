@@ -100,14 +100,15 @@ impl Leader {
         time: Duration,
         request: C,
     ) -> anyhow::Result<C::Reply> {
-        let address = || {
+        let place = || {
             let desk = self.desk.lock();
-            desk.fleet.peer(name).filter(|peer| peer.state.alive).map(|peer| peer.state.info.address.clone())
+            let info = &desk.fleet.peer(name).filter(|peer| peer.state.alive)?.state.info;
+            Some((info.role, info.address.clone()))
         };
         let mut changes = self.deaths.subscribe();
-        let link =
-            self.member.node.network.link(name, &address().with_context(|| format!("{name} is dead"))?);
-        let dead = async { while changes.changed().await.is_ok() && address().is_some() {} };
+        let (role, address) = place().with_context(|| format!("{name} is dead"))?;
+        let link = self.member.node.network.link(name, role, &address);
+        let dead = async { while changes.changed().await.is_ok() && place().is_some() {} };
         let reply = link.call(&request);
         drop(request);
         tokio::select! {

@@ -176,10 +176,8 @@ impl Gate {
     pub(super) async fn ask(&self, address: &str, told: Told) -> Option<Reply> {
         let nonce = rand::random();
         let ask = Ask { nonce, from: self.seat(), cluster: self.node.cluster(), told };
-        let reply = timeout(ANSWER_TIME, self.node.network.link_to_whoever_has(address).call(&ask))
-            .await
-            .ok()?
-            .ok()??;
+        let reply =
+            timeout(ANSWER_TIME, self.node.network.link_to_member(address).call(&ask)).await.ok()?.ok()??;
         self.directory.learn(&reply.seat);
         // The fence may still be due when every member has restarted again, in turn.
         self.behind.note_restart(reply.restarted_at);

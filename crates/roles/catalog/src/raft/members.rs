@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 use tidewell_net::{Link, Network};
-use tidewell_wire::callers::Callers;
+use tidewell_wire::callers::{Callers, Role};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::{Call, Notice};
 
@@ -42,7 +42,7 @@ impl Directory {
     }
 
     pub fn link(&self, network: &Network, seat: &Seat) -> Link {
-        network.link(&seat.name.as_str().into(), &self.address(seat))
+        network.link(&seat.name.as_str().into(), Role::Catalog, &self.address(seat))
     }
 }
 
@@ -82,7 +82,7 @@ pub async fn is_held_by_another(gate: &Gate, members: &Membership, new: &Seat) -
     let moved = find(members, &new.name).filter(|(_, seat)| directory.address(seat) != new.address);
     let Some((_, seat)) = moved else { return false };
     let Some(holder) = glance(directory.link(network, seat)).await else { return false };
-    glance(network.link(&new.name.as_str().into(), &new.address)).await != Some(holder)
+    glance(network.link(&new.name.as_str().into(), Role::Catalog, &new.address)).await != Some(holder)
 }
 
 fn current(raft: &Raft) -> Arc<Membership> {
