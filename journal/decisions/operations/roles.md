@@ -67,3 +67,5 @@ But [no dialer used the role that it proved](../../bugs/nodes/bug-dialer-takes-a
 **The tests of the unit and the chart are as strict as before.** The first still ties the unit's file and group to the manual's commands, for one role. The second gives each pod only the Secret that the chart names for it. The chart's older `credentialsSecret` is now only rendered, and never run.
 
 [What was tried from outside](../../measurements/roles-and-confinement-tested.md).
+
+A further reader checked the dialer's test of its peer's role. It covers new links, detours and links that move. A peer that holds the cluster's whole secret proves no role, and so passes until that secret is replaced.
