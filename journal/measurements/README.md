@@ -24,11 +24,9 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Runs on many machines](many-machines.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
-- [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
-- [The catalog's reworked leader, terms and joins under test](the-leader-and-its-terms-tested.md)
-- [Fills, salvage and loans, tested on real processes](storage-tested.md)
 - [Roles' credentials and confinement, tested from outside](roles-and-confinement-tested.md)
 - [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
+- [Fills, salvage and loans, tested on real processes](storage-tested.md)
 - [The catalog's reworked leader, terms and joins under test](the-leader-and-its-terms-tested.md)
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
