@@ -10,6 +10,6 @@ That read reports the damage, so later commits are refused as before. Slots of o
 
 Reading each block whole before a commit was the other way. It would add a round of 175 ms to most first writes.
 
-A garbled slot or interior page is still hidden by an outline that was made before the damage. A tier hides a garbled block in the same way, and that is the same as damage just after the commit.
+A garbled slot or interior page is still hidden by an outline that was made before the damage. A tier hides a garbled block in the same way, and that is the same as damage just after the commit. But 0.3.0 had no such copy of an idle database, and refused the commit, so this part stays open. [A tester](../../measurements/storage-tested.md) met it with 9 of 37 commits.
 
-**Test.** `a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage`.
+**Test.** `a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage`. `known-issues/outline_hides_a_garbled_slot.py` shows the open part.

@@ -56,8 +56,8 @@ async fn the_checkpoint_of_a_large_transaction_fits_beside_a_full_cache() {
     let budget = ["--node-option", "page=--cache-mb=100", "--node-option", "page=--ingest-mb=100"];
     let cluster =
         start(&[&budget[..], &["--page-servers", "1", "--node-option", "page=--threads=2"]].concat()).await;
-    let shop = cluster.api().import("shop", random_file(240_000)).await.unwrap();
-    assert_eq!(shop.value("SELECT count(x) FROM t").await, 240_000);
+    let shop = cluster.api().import("shop", random_file(300_000)).await.unwrap();
+    assert_eq!(shop.value("SELECT count(x) FROM t").await, 300_000);
     let position = shop.run("UPDATE t SET x = randomblob(1000) WHERE rowid % 4 = 0").await;
     cluster.api().suspend("shop").await;
     assert_eq!(cluster.api().show("shop").await["uploaded_position"], position);
