@@ -53,6 +53,7 @@ Names are not certified, so a node can pose as another of its role. A compute ca
 A cluster of 0.3.0 with two gateways went through six rolls under one writer: the new binary, the roles' files, and the four steps of a rotation. All 1,821 writes were acknowledged and present, and no message was refused. A token from before worked until `end-old-tokens`.
 
 The first count of a commit's instructions rose from 193,951 to 199,365, over its budget. I guessed at the router's checks, wrongly: about 3,900 were Ed25519. Nodes open some links only in a cluster's first seconds, and the run with commits lasted long enough to meet those, where the run that it is compared with didn't. Both now wait 5 s first. No signature is then left in the difference, and a commit takes 193,914.
+Later changes brought 13 ends of handshakes back into the difference, for 3,600 instructions a commit and a count of 198,599. Which links those are is not known. A wait of 15 s gives 196,282, and was chosen since it leaves the work as it was. A first 5,000 commits in both runs gave 192,714.
 Each new link pays for two signatures and two checks. A wake uses links that are already open, except for the first between two nodes.
 
 ## Second reader

@@ -97,3 +97,7 @@ So a suspend rewrites no group twice, and uploads at most five times the waste t
 | Less CPU on the log nodes | Four took 21 ms a MB together. The kernel has 62% of that, about half of it in switches between threads, and no function of ours has 1% |
 
 **Wrong guess.** The 2,000 whole groups that [single leaves](../wakes/single-leaves.md#a-hot-writers-leaves) left unexplained weren't read in the background. The compute's own misses asked for whole groups while a fill was on.
+
+## The test of a missed leaf
+
+`a_missed_leaf_costs_little_more_than_itself` failed in three runs of seven, with 19 to 27 KB a row. After an aging the index is still in the store, so the test was counting its one trip to the tier, at 6 to 12 KB a row. It now warms the database first, and the same steps then read 1.7 to 5.4 KB a row from the tier in six runs. Its limit is unchanged.

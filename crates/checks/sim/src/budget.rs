@@ -24,7 +24,7 @@ use crate::{Run, defaults, simulate_on, start_lab};
 const COMMIT_INSTRUCTIONS_MAX: u64 = 198_000;
 const MEGABYTE_INSTRUCTIONS_MAX: u64 = 520_000_000;
 
-const LINKS_OPEN_WITHIN: Duration = Duration::from_secs(5);
+const LINKS_OPEN_WITHIN: Duration = Duration::from_secs(15);
 const CLIENTS: u64 = 50;
 const COMMITS_EACH: u64 = 100;
 const MEGABYTES: u64 = 4;

@@ -21,8 +21,9 @@ async fn a_missed_leaf_costs_little_more_than_itself() {
     let rows = fill(ROWS, "hex(randomblob(100))");
     let file = sqlite_file(&format!("CREATE TABLE t (x); {rows}; CREATE UNIQUE INDEX by_x ON t (x)"));
     let shop = cluster.api().import("shop", file).await.unwrap();
-    // It returns once the foothold has been copied, which would count too.
+    // The foothold's copy would count too, and so would the index's one trip from the store to the tier.
     cluster.api().age("shop").await;
+    cluster.api().post("databases/shop/warm", serde_json::json!({})).await;
     let insert = |_| format!("INSERT INTO t VALUES ('{:032X}')", rand::random::<u128>());
     let write = async || {
         for _ in 0..COMMITS {
