@@ -1,9 +1,12 @@
 // The driver's own promises, on a real database. Faults come from a `fetch` that stands before it.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { createRequire } from "node:module";
+import { createServer } from "node:net";
 import { beforeEach, test } from "node:test";
 import { createClient, LibsqlError, transaction } from "@tidewell/client";
+import { createClient as createWebClient } from "@tidewell/client/web";
 import { authToken, url } from "./script.js";
 
 const db = createClient({ url, authToken });
@@ -155,6 +158,32 @@ test("an address works as it is typed, or the error names the cause", async () =
   assert.throws(() => createClient({ url: undefined }), /must be a string/);
   assert.throws(() => createClient({ url, authToken: `Bearer ${authToken}` }), /has a space/);
   assert.throws(() => createClient({ url, remoteEncryptionKey: "key" }), /remoteEncryptionKey/);
+});
+
+test("Node's own HTTP client and fetch report each kind of failure alike", async () => {
+  const head = (status, length, more = "") => `HTTP/1.1 ${status} X\r\ncontent-length: ${length}\r\n${more}\r\n`;
+  const busy = JSON.stringify({ code: "OVERLOADED", message: "busy" });
+  const outcomes = [
+    ["", { code: "OUTCOME_UNKNOWN" }],
+    [`${head(200, 100)}{`, { code: "OUTCOME_UNKNOWN" }],
+    [head(502, 0), { code: "OUTCOME_UNKNOWN" }],
+    [head(307, 0, "location: /elsewhere\r\n"), { code: "SERVER_ERROR" }],
+    [head(429, busy.length, "retry-after: 7\r\n") + busy, { code: "OVERLOADED", retryAfterMs: 7000 }],
+  ];
+  for (const create of [createClient, createWebClient]) {
+    assert.equal((await create({ url, authToken }).execute("SELECT printf('%.*c', 99999, '✓')")).rows[0][0], "✓".repeat(99999));
+    for (const [reply, outcome] of outcomes) {
+      let requests = 0;
+      const server = createServer((socket) => socket.once("data", () => socket.end(reply, () => requests++)));
+      await once(server.listen(0, "127.0.0.1"), "listening");
+      const client = create({ url: `http://127.0.0.1:${server.address().port}`, retryMs: 0 });
+      await assert.rejects(client.execute(DEBIT), outcome);
+      await once(server.close(), "close");
+      assert.equal(requests, 1);
+    }
+    const nowhere = create({ url: "http://127.0.0.1:2", retryMs: 0 });
+    await assert.rejects(nowhere.execute(DEBIT), { code: "UNAVAILABLE", message: /nothing was sent.*ECONNREFUSED/ });
+  }
 });
 
 test("CommonJS gets the same driver, and a local database gets libSQL's", async () => {

@@ -2,7 +2,8 @@
 
 // @ts-expect-error Knex has no types for its dialects.
 import Sqlite from "knex/lib/dialects/sqlite3/index.js";
-import { createClient } from "./index.js";
+import { Client as Remote } from "./src/client.js";
+import { nodeTransport } from "./src/node-http.js";
 
 /** @import { Client, Config, InValue, Transaction, TransactionMode } from "./types.js" */
 /** @typedef {{ sql: string, bindings?: InValue[], response?: object[], context?: object }} Query */
@@ -64,7 +65,7 @@ export default class Tidewell extends Sqlite {
   }
 
   async acquireRawConnection() {
-    return new Connection(createClient(/** @type {Sqlite} */ (this).connectionSettings));
+    return new Connection(new Remote(/** @type {Sqlite} */ (this).connectionSettings, nodeTransport));
   }
 
   /** @param {Connection} connection */

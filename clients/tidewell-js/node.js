@@ -1,17 +1,18 @@
-// In Node.js, a local file or an embedded replica is left to libSQL's own client, which has an engine.
+// In Node.js, requests go through `node:http`. A local file or an embedded replica is left to libSQL's own client, which has an engine.
 
 import { createRequire } from "node:module";
-import { createClient as createRemoteClient } from "./index.js";
+import { Client } from "./src/client.js";
 import { failure } from "./src/errors.js";
+import { nodeTransport } from "./src/node-http.js";
 
 export * from "./index.js";
 
 /** The name under which it is installed beside this driver, once that has taken the name `@libsql/client`. */
 const LOCAL = "libsql-local";
 
-/** @type {typeof createRemoteClient} */
+/** @type {typeof import("./index.js").createClient} */
 export function createClient(config) {
-  if (!/^(file:|:memory:$)/i.test(config?.url)) return createRemoteClient(config);
+  if (!/^(file:|:memory:$)/i.test(config?.url)) return new Client(config, nodeTransport);
   let local;
   try {
     local = createRequire(import.meta.url)(LOCAL);

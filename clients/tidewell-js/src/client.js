@@ -1,5 +1,6 @@
 // The interface of @libsql/client, for one database. Calls may overlap, and each has a stream of its own.
 
+import { Endpoint } from "./endpoint.js";
 import { failure } from "./errors.js";
 import { begin, CLOSE, chain, execute, responseOf, resultsOf } from "./protocol.js";
 import { settingOf, splitOf } from "./sql.js";
@@ -15,15 +16,19 @@ export class Client {
   #streams;
   #intMode;
 
-  /** It sends nothing, so the start of a process wakes no database. @param {Config} config */
-  constructor(config) {
+  /**
+   * It sends nothing, so the start of a process wakes no database.
+   * @param {Config} config
+   * @param {import("./endpoint.js").Transport} [transport]
+   */
+  constructor(config, transport) {
     if (typeof config !== "object")
       throw new TypeError(`Expected client configuration as object, got ${typeof config}`);
     this.#intMode = config.intMode ?? "number";
     if (!["number", "bigint", "string"].includes(this.#intMode)) {
       throw new TypeError(`intMode must be "number", "bigint" or "string", and not "${this.#intMode}"`);
     }
-    this.#streams = new Streams(config);
+    this.#streams = new Streams(new Endpoint(config, transport));
   }
 
   get closed() {

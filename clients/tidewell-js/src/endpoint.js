@@ -6,6 +6,13 @@ import { failure, fromServer, LibsqlError } from "./errors.js";
 /** @import { Config } from "../types.js" */
 /** @import { Answer, Request } from "./protocol.js" */
 
+/**
+ * @typedef {{ method?: string, body?: string, signal?: AbortSignal }} Message
+ * @typedef {{ status: number, retryAfter?: string | null, text: string }} Reply
+ * @typedef {(path: string, message: Message) => Promise<Reply>} Send Sends once, and follows no redirect.
+ * @typedef {(base: string, headers: Record<string, string>) => Send} Transport
+ */
+
 const NAME = "tidewell-js-0.4.0";
 /** Failures of a connection that was never made. */
 const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
@@ -22,8 +29,8 @@ export function sleep(ms) {
 
 /** @param {any} error */
 function unanswered(error) {
-  const reason = [error?.message, error?.cause?.message || error?.cause?.code].filter(Boolean).join(": ");
-  return UNSENT.includes(error?.cause?.code)
+  const reason = [error?.message, error?.cause?.message || error?.cause?.code || error?.code].filter(Boolean).join(": ");
+  return UNSENT.includes(error?.cause?.code ?? error?.code)
     ? failure("UNAVAILABLE", `the gateway can't be reached, so nothing was sent (${reason})`, error)
     : failure("OUTCOME_UNKNOWN", `a network error left this request with no answer (${reason})`, error);
 }
@@ -37,22 +44,36 @@ function parsed(text) {
   }
 }
 
+/**
+ * @param {Config["fetch"]} [own] The program's, in place of the runtime's.
+ * @returns {Transport}
+ */
+function fetchTransport(own) {
+  return (base, headers) => async (path, message) => {
+    /** @type {RequestInit} */
+    const init = { ...message, headers, redirect: "manual" };
+    const reply = await (own ? own(new globalThis.Request(base + path, init)) : fetch(base + path, init));
+    return { status: reply.status, retryAfter: reply.headers.get("retry-after"), text: await reply.text() };
+  };
+}
+
 export class Endpoint {
-  #url;
-  #fetch;
+  #send;
   #retryMs;
-  /** @type {Record<string, string>} */
-  #headers = { "content-type": "application/json", "x-libsql-client-version": NAME };
   #freeTurns;
   /** @type {Set<() => void>} */
   #waiting = new Set();
 
-  /** @param {Config} config */
-  constructor(config) {
+  /**
+   * @param {Config} config
+   * @param {Transport} [transport] For a program that gives no `fetch`.
+   */
+  constructor(config, transport = fetchTransport()) {
     const { base, token } = addressOf(config);
-    this.#url = base;
-    if (token) this.#headers.authorization = `Bearer ${token}`;
-    this.#fetch = config.fetch;
+    /** @type {Record<string, string>} */
+    const headers = { "content-type": "application/json", "x-libsql-client-version": NAME };
+    if (token) headers.authorization = `Bearer ${token}`;
+    this.#send = (config.fetch ? fetchTransport(config.fetch) : transport)(base, headers);
     this.#retryMs = config.retryMs ?? 30_000;
     this.#freeTurns = (config.concurrency ?? 20) || Number.POSITIVE_INFINITY;
   }
@@ -71,35 +92,28 @@ export class Endpoint {
   /**
    * The same for any path under the database's URL.
    * @param {string} path
-   * @param {RequestInit} own
+   * @param {Message} message
    * @param {(answer: any) => boolean} isWhole
    */
-  async send(path, own, isWhole) {
-    const url = this.#url + path;
-    /** @type {RequestInit} */
-    const init = { ...own, headers: this.#headers, redirect: "manual" };
-    const send = this.#fetch;
-    /** @type {Response} */
+  async send(path, message, isWhole) {
     let reply;
-    let text;
     try {
-      reply = await (send ? send(new globalThis.Request(url, init)) : fetch(url, init));
-      text = await reply.text();
+      reply = await this.#send(path, message);
     } catch (error) {
       throw unanswered(error);
     }
-    const answer = parsed(text);
+    const answer = parsed(reply.text);
     if (reply.status === 200 && isWhole(answer)) return answer;
     if (reply.status !== 200 && typeof answer?.code === "string") {
       const error = fromServer(answer);
       // The message has the exact delay, which the header rounds up to seconds.
-      const seconds = Number(reply.headers.get("retry-after"));
+      const seconds = Number(reply.retryAfter);
       if (error.retryAfterMs !== undefined && seconds) error.retryAfterMs = 1000 * seconds;
       throw error;
     }
     // A proxy has answered. It may have passed the request on, unless it turned it away.
     const isTurnedAway = reply.status >= 300 && reply.status < 500;
-    const why = `the answer is not Tidewell's: status ${reply.status}, ${JSON.stringify(text.slice(0, 200))}`;
+    const why = `the answer is not Tidewell's: status ${reply.status}, ${JSON.stringify(reply.text.slice(0, 200))}`;
     throw failure(isTurnedAway ? "SERVER_ERROR" : "OUTCOME_UNKNOWN", why);
   }
 

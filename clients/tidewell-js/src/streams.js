@@ -2,11 +2,10 @@
 //
 // A baton carries a stream's settings, and costs the server nothing. So all streams start from one baton that has them.
 
-import { Endpoint } from "./endpoint.js";
 import { failure, hasCode } from "./errors.js";
 import { chain, execute, responseOf, resultsOf } from "./protocol.js";
 
-/** @import { Config } from "../types.js" */
+/** @import { Endpoint } from "./endpoint.js" */
 /** @import { Statement } from "./protocol.js" */
 
 export class Streams {
@@ -21,9 +20,9 @@ export class Streams {
    */
   #lastChange = Promise.resolve();
 
-  /** @param {Config} config */
-  constructor(config) {
-    this.endpoint = new Endpoint(config);
+  /** @param {Endpoint} endpoint */
+  constructor(endpoint) {
+    this.endpoint = endpoint;
   }
 
   requireOpen() {

@@ -1,0 +1,35 @@
+// Sends a request through Node's own HTTP client, which takes a fraction of the CPU that its `fetch` does.
+
+import { request as requestInClear } from "node:http";
+import { request as requestWithTls } from "node:https";
+import { urlToHttpOptions } from "node:url";
+
+/** @import { Transport } from "./endpoint.js" */
+
+/** Both are what `fetch` allows. */
+const CONNECT_MS_MAX = 10_000;
+const SILENCE_MS_MAX = 300_000;
+
+/** @type {Transport} */
+export function nodeTransport(base, headers) {
+  const { protocol, hostname, port, path: root } = urlToHttpOptions(new URL(base));
+  const request = protocol === "https:" ? requestWithTls : requestInClear;
+  return (path, { method, body, signal }) =>
+    new Promise((resolve, reject) => {
+      const sent = request({ hostname, port, path: root + path, method, headers, signal, timeout: CONNECT_MS_MAX });
+      // This takes effect once it has connected.
+      sent.setTimeout(SILENCE_MS_MAX, () => {
+        const code = sent.socket?.connecting ? "UND_ERR_CONNECT_TIMEOUT" : "ETIMEDOUT";
+        sent.destroy(Object.assign(new Error("timed out"), { code }));
+      });
+      sent.on("error", reject).on("response", (reply) => {
+        let text = "";
+        reply.setEncoding("utf8").on("error", reject);
+        reply.on("data", (part) => {
+          text += part;
+        });
+        reply.on("end", () => resolve({ status: reply.statusCode ?? 0, retryAfter: reply.headers["retry-after"], text }));
+      });
+      sent.end(body);
+    });
+}
