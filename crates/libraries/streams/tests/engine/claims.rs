@@ -144,6 +144,36 @@ async fn rowids_commit_in_order_whoever_adds_the_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_high_rowid_that_is_never_stored_raises_nobodys() {
+    const ADD: &str = "INSERT INTO lines (product) VALUES (1) RETURNING id";
+    const HIGH: &str = "INSERT INTO lines VALUES (9223372036854775806, 0)";
+    let ways: [(&[&str], &str); 4] = [
+        (&[BEGIN, HIGH], "ROLLBACK"),
+        (&[BEGIN, HIGH, ADD], "ROLLBACK"),
+        (&[BEGIN, "UPDATE lines SET id = 1 << 62 WHERE id = 1", ADD], "ROLLBACK"),
+        (&[BEGIN, PLACE, "SAVEPOINT s", HIGH, "ROLLBACK TO s"], "COMMIT"),
+    ];
+    for (statements, end) in ways {
+        let db = shop().await;
+        db.stream().ok(ADD).await;
+        let _bystander = begun(&db, &[BEGIN, "SELECT 1"]).await;
+        let mut first = begun(&db, statements).await;
+        let mut second = begun(&db, &[BEGIN, ADD]).await;
+        first.ok(end).await;
+        second.ok("COMMIT").await;
+        db.stream().ok(ADD).await;
+        assert_eq!(db.stream().ok("SELECT id FROM lines").await, "1;2;3", "{statements:?}");
+    }
+
+    // If it is stored after all, no lower one follows it.
+    let db = shop().await;
+    begun(&db, &[BEGIN, HIGH, "ROLLBACK"]).await;
+    let (mut first, mut second) = (begun(&db, &[BEGIN, HIGH]).await, begun(&db, &[BEGIN, ADD]).await);
+    first.ok("COMMIT").await;
+    assert_eq!(second.fails("COMMIT").await, code::SQLITE_BUSY);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cycle_fails_one_transaction_at_once() {
     let add = |id| format!("UPDATE accounts SET n = n + 1 WHERE id = {id} RETURNING n");
     let db = shop().await;
