@@ -65,6 +65,13 @@ impl Condition<'_> {
         })
     }
 
+    /// About how many bytes it may go through, for so many rows with so many bytes in all. One that is refused takes none.
+    pub fn work(&self, rows: usize, bytes: usize) -> usize {
+        let constants = self.params.iter().filter_map(Json::as_str).map(str::len);
+        let constant_bytes = constants.fold(self.sql.len(), usize::max);
+        self.check_text().unwrap_or(0).saturating_mul(bytes + rows * constant_bytes)
+    }
+
     /// Refuses what SQLite's authorizer doesn't hear of. Gives about how many times it may go through a value.
     fn check_text(&self) -> Result<usize, Error> {
         if self.sql.len() > SQL_BYTES_MAX {

@@ -22,6 +22,8 @@ use crate::value::Value;
 
 /// For the filters of one answer.
 const TIME_MAX: Duration = Duration::from_secs(10);
+/// A filter that goes through fewer bytes takes about as long as reading a full answer's rows, at most.
+const CHEAP_WORK_MAX: usize = 1 << 27;
 const MEMORY_BYTES_MAX: u64 = 64 << 20;
 
 /// Some rows and columns of a table.
@@ -90,6 +92,12 @@ impl Selection {
 }
 
 impl Shape {
+    /// Whether the client's own filter may take long on these rows. The token's was written by the team.
+    pub fn is_costly(&self, rows: &Rows) -> bool {
+        let count = rows.changes.iter().flat_map(|change| &change.rows).flatten().count();
+        self.asked.condition().is_some_and(|it| it.work(count, rows.bytes) > CHEAP_WORK_MAX)
+    }
+
     /// It blocks.
     pub fn messages(&self, rows: &Rows) -> Messages {
         let (mut first_at, mut schema) = (None, String::new());

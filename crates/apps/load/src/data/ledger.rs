@@ -2,6 +2,7 @@
 //! balances must add up to the acknowledged commits, plus at most those whose outcome was unknown.
 //! The SQL is what SQLite and PostgreSQL share.
 
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, bail, ensure};
@@ -26,6 +27,9 @@ const RECORD: &str = "INSERT INTO payments (number, account) VALUES (?1, ?2)";
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 1 WHERE id = ?1";
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 2 WHERE id = ?1";
 const NAME_PREFIX: &str = "An account holder with a name and a postal address of the usual length, number ";
+
+/// A cart holds its busiest product for longer if that sorts first. So the systems that one run compares get the same keys.
+static CART_SALT: LazyLock<u64> = LazyLock::new(|| fastrand::u64(..));
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Work {
@@ -105,7 +109,7 @@ impl Ledger {
         Self {
             accounts,
             work,
-            salt: fastrand::u64(..),
+            salt: if work == Work::Cart { *CART_SALT } else { fastrand::u64(..) },
             acknowledged,
             unknown,
             conflicts,

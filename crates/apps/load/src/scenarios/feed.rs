@@ -33,6 +33,9 @@ pub struct Options {
     /// Clients that wait at once, each on a database of its own as far as those go
     #[arg(long, default_value_t = 2000, value_parser = positive())]
     waiters: u64,
+    /// Each of them first makes a call of the management API on its connection
+    #[arg(long)]
+    reuse_connections: bool,
     /// Seconds for each measurement
     #[arg(long, default_value = "5", value_parser = seconds)]
     seconds: Duration,
@@ -255,6 +258,11 @@ async fn wait_for_sleepers(options: &Options, bench: &Bench, team: &str, fleet: 
     let before = bench.by_role(usage::memory_bytes)?;
     let mut waiters = Vec::from_iter((0..options.waiters).map(|it| fleet.of(&name(it % options.databases))));
     for waiter in &mut waiters {
+        if options.reuse_connections {
+            waiter.http = http_client().tls_certs_only([]).build()?;
+            let url = format!("http://{}/api/v1/teams/{team}", bench.cluster.pool.first_address());
+            waiter.http.get(url).bearer_auth(&waiter.token).send().await?.error_for_status()?.bytes().await?;
+        }
         waiter.catch_up("").await?;
     }
     let measure = async {

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde_json::{Value, json};
 use tidewell_faults::client::Client;
 use tidewell_faults::client::mirror::Mirror;
 use tidewell_testkit::{Api, Database, eventually};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::start;
 
@@ -275,4 +279,62 @@ async fn a_token_gets_no_change_from_while_the_name_was_beyond_its_prefix() {
     narrow.equals_the_export(&api, "").await;
     database.run("INSERT INTO docs VALUES (8, 1)").await;
     narrow.equals_the_export(&api, "").await;
+}
+
+/// Calls for changes are served without hyper, which must give the connection back with no byte lost.
+#[tokio::test]
+async fn calls_for_changes_and_other_requests_take_turns_on_one_connection() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    shop(&api).await.0.run("INSERT INTO jobs VALUES ('long', hex(randomblob(500000)))").await;
+    let request = |call: &str, body: &str| {
+        let length = if body.is_empty() { "".into() } else { format!("Content-Length: {}\r\n", body.len()) };
+        format!("{call} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {}\r\n{length}\r\n{body}", api.token)
+    };
+    let select = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 6 * 7"}}]}"#;
+    let calls = [
+        (request("GET /api/v1/databases/shop", ""), r#""row_changes":true"#),
+        (request("POST /db/shop/v1/execute", r#"{"stmt": {"sql": "SELECT * FROM jobs"}}"#), r#""long""#),
+        (request("GET /db/shop/changes?tables=docs", ""), r#""after":{"id":7,"n":1}"#),
+        (request("POST /db/shop/v3/pipeline", select), r#""42""#),
+        (request("GET /db/shop/changes?limit=0", ""), "limit must be"),
+    ];
+    let calls = Vec::from_iter(calls.iter().cycle().take(8 * calls.len()));
+    let mut socket = TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap();
+    let sent = String::from_iter(calls.iter().map(|it| &*it.0));
+    let ((mut reader, mut writer), mut received) = (socket.split(), String::new());
+    let sent = sent + "GET /health HTTP/1.1\r\nConnection: close\r\n\r\n";
+    tokio::try_join!(writer.write_all(sent.as_bytes()), reader.read_to_string(&mut received)).unwrap();
+    let answers = Vec::from_iter(received.split("HTTP/1.1 ").skip(1));
+    assert_eq!(answers.len(), calls.len() + 1);
+    for (answer, (_, expected)) in answers.iter().zip(calls) {
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        let length = format!("Content-Length: {}\r\n", body.len());
+        assert!(head.contains(&length) || body.ends_with("\r\n0\r\n\r\n"), "it is cut short: {head}");
+        assert!(body.contains(expected), "{answer:.500}");
+    }
+}
+
+#[tokio::test]
+async fn a_browsers_costly_filters_leave_turns_for_others() {
+    let cluster = start(&[]).await;
+    let api = cluster.api();
+    let fill = "INSERT INTO jobs SELECT value, printf('%.*c', 20000, 'a') FROM generate_series(1, 150)";
+    shop(&api).await.0.run(fill).await;
+    let ask = async |filter: &str| {
+        let pattern = format!("%25{}b", "a".repeat(98));
+        let url =
+            format!("{}/db/shop/v1/shape?table=jobs&offset=-1&where={filter}&params[1]={pattern}", api.url);
+        let answer = reqwest::Client::new().get(url).bearer_auth(&api.token).send().await.unwrap();
+        answer.text().await.unwrap()
+    };
+    // Each would take minutes.
+    let filter = vec!["pad LIKE $1"; 300].join(" OR ");
+    let mut costly = FuturesUnordered::from_iter((0..9).map(|_| ask(&filter)));
+    let first = costly.next().await.unwrap();
+    assert!(first.contains("too many costly filters are waiting"), "{first}");
+    tokio::select! {
+        cheap = ask("name = '7'") => assert!(cheap.contains(r#""name":"7""#), "{cheap:.500}"),
+        ended = costly.next() => panic!("a cheap filter has waited for a costly one: {ended:?}"),
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! With hundreds of connections taking turns, a request's cost is mostly the cold memory that it touches. Here that is
 //! one allocation for the request and one for the answer, and an idle connection holds no buffer. At the first other
-//! request, or one that arrives slowly, hyper takes the connection over for good, with what has been read of it.
+//! request, or one that arrives slowly, hyper takes the connection over, with what has been read of it, until a poll comes.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -52,10 +52,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Direct<'a, S> {
     pub async fn serve(
         gateway: &'a Arc<Gateway>,
         place: &'a Place,
-        socket: &'a mut S,
+        (socket, received): (&'a mut S, Vec<u8>),
         answer_poll: impl Fn(Request<Body>) -> BoxFuture<'a, Result<Response, Infallible>>,
     ) -> Option<(Vec<u8>, Meant)> {
-        let mut this = Self { gateway, place, socket, received: Vec::new(), reads: VecDeque::new() };
+        let reads = VecDeque::from_iter((!received.is_empty()).then(|| (Instant::now(), received.len())));
+        let mut this = Self { gateway, place, socket, received, reads };
         // A token of its own, since each look at one takes its lock.
         let stopping = gateway.stopping.child_token();
         let (mut stopped, mut idle) = (pin!(stopping.cancelled()), pin!(sleep(IDLE_TIME_MAX)));

@@ -2,6 +2,7 @@
 
 mod certificate;
 mod direct;
+mod loan;
 mod origins;
 mod places;
 mod plain;
@@ -10,9 +11,11 @@ mod review;
 mod socket;
 
 use std::convert::Infallible;
-use std::io::Cursor;
+use std::future::{pending, poll_fn};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -26,12 +29,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit};
 use tidewell_wire::baton::SERVING_NOTICE;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use self::direct::Direct;
+use self::loan::Loan;
 use self::origins::Origins;
 pub use self::places::Place;
 use self::places::Places;
@@ -117,7 +121,7 @@ impl Site {
     async fn open(self: Arc<Self>, socket: TcpStream, place: Arc<Place>) {
         let stall_time = self.gateway.bodies.stall_time;
         let socket = Socket::new(socket, place.clone(), stall_time);
-        let Some(tls) = &self.tls else { return self.serve(socket, &place).await };
+        let Some(tls) = &self.tls else { return self.serve(socket, &place).await.unwrap_or(()) };
         // Boxed, so that a plain connection's task doesn't carry room for TLS.
         Box::pin(async {
             if let Ok(Ok(socket)) = timeout(stall_time, tls.accept(socket)).await {
@@ -127,39 +131,65 @@ impl Site {
         .await;
     }
 
-    async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) {
-        // Each is boxed, so that a connection keeps no room for the other.
-        let answer_poll = |request| self.answer(request, place).boxed();
-        if let Some((received, meant)) =
-            Box::pin(Direct::serve(&self.gateway, place, &mut socket, answer_poll)).await
-        {
-            let (reader, writer) = tokio::io::split(socket);
-            let socket = tokio::io::join(Cursor::new(received).chain(reader), writer);
-            Box::pin(self.serve_with_hyper(socket, place, meant)).await;
+    async fn serve(&self, mut socket: impl Duplex, place: &Arc<Place>) -> Option<()> {
+        let mut received = Vec::new();
+        loop {
+            // Each is boxed, so that a connection keeps no room for the other.
+            let answer_poll = |request| self.answer(request, place).boxed();
+            let (unread, meant) =
+                Box::pin(Direct::serve(&self.gateway, place, (&mut socket, received), answer_poll)).await?;
+            (socket, received) =
+                Box::pin(self.serve_with_hyper(Loan::new(socket, unread), place, meant)).await?;
         }
     }
 
-    /// `first` dates the request that has begun to arrive already.
-    async fn serve_with_hyper(&self, socket: impl Duplex, place: &Arc<Place>, first: Meant) {
-        let first = parking_lot::Mutex::new(Some(first));
+    /// `first` dates the request that has begun to arrive already. If a later one is a [poll](polls), this gives the
+    /// socket back, with all that was received from that request on.
+    async fn serve_with_hyper<S: Duplex>(
+        &self,
+        loan: Loan<S>,
+        place: &Arc<Place>,
+        first: Meant,
+    ) -> Option<(S, Vec<u8>)> {
+        let (first, poll) = (parking_lot::Mutex::new(Some(first)), parking_lot::Mutex::new(None));
         let service = service_fn(|mut request: Request<Incoming>| {
-            request.extensions_mut().insert(first.lock().take().unwrap_or_else(Meant::now));
-            self.answer(request.map(Body::new), place)
+            let meant = first.lock().take();
+            if let Some(head) = meant.is_none().then(|| polls::written(&request)).flatten() {
+                *poll.lock() = Some(head);
+                return pending().left_future();
+            }
+            request.extensions_mut().insert(meant.unwrap_or_else(Meant::now));
+            self.answer(request.map(Body::new), place).right_future()
         });
-        let connection = http1::Builder::new()
+        let is_flushed = loan.is_flushed.clone();
+        let mut connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME_MAX)
             .max_buf_size(HEAD_BYTES_MAX)
             .title_case_headers(true)
-            .serve_connection(TokioIo::new(socket), service)
+            .serve_connection(TokioIo::new(loan), service)
             .with_upgrades();
         // A token of its own, since each poll of one takes its lock.
         let stopping = self.gateway.stopping.child_token();
-        let mut connection = std::pin::pin!(connection);
-        if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
-            connection.as_mut().graceful_shutdown();
-            connection.await.ok();
-        }
+        let (mut stopped, mut is_stopping) = (std::pin::pin!(stopping.cancelled()), false);
+        let head = poll_fn(|task| {
+            if !is_stopping && stopped.as_mut().poll(task).is_ready() {
+                is_stopping = true;
+                Pin::new(&mut connection).graceful_shutdown();
+            }
+            match connection.poll_unpin(task) {
+                Poll::Ready(_) => Poll::Ready(None),
+                // Until then, hyper may hold the end of the last answer.
+                Poll::Pending => match poll.lock().take_if(|_| is_flushed.load(Relaxed)) {
+                    None => Poll::Pending,
+                    head => Poll::Ready(head),
+                },
+            }
+        });
+        let head = head.await?;
+        let http1::Parts { io, read_buf, .. } = connection.into_parts()?;
+        let (socket, unread) = io.into_inner().end();
+        Some((socket, [&head[..], &read_buf, &unread].concat()))
     }
 
     /// Dropped, with whatever it waits for, if the client closes the connection.

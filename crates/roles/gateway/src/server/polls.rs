@@ -2,7 +2,7 @@
 //! hyper's buffers would be half of what each costs. Anything unusual is left to hyper.
 
 use axum::body::Body;
-use axum::http::{Request, header};
+use axum::http::{Method, Request, header};
 
 use crate::routing::Meant;
 use crate::sql::Address;
@@ -26,6 +26,20 @@ pub fn parse(received: &[u8], meant: Meant) -> Option<(Request<Body>, usize)> {
             .iter()
             .all(|it| it.as_bytes().eq_ignore_ascii_case(b"keep-alive"));
     (is_usual && Address::parse(request.uri().path()).endpoint.is_feed()).then_some((request, length))
+}
+
+/// The bytes of a request that hyper has read, if [`parse`] would take them.
+pub fn written<B>(request: &Request<B>) -> Option<Vec<u8>> {
+    let (method, uri) = (request.method(), request.uri());
+    if method == Method::POST || !Address::parse(uri.path()).endpoint.is_feed() {
+        return None;
+    }
+    let mut head = format!("{method} {uri} {:?}\r\n", request.version()).into_bytes();
+    for (name, value) in request.headers() {
+        head.extend([name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"].concat());
+    }
+    head.extend(b"\r\n");
+    parse(&head, Meant::now()).map(|_| head)
 }
 
 #[test]

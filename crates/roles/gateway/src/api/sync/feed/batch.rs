@@ -27,6 +27,10 @@ use crate::gateway::Gateway;
 const READS_AT_ONCE_MAX: usize = 64;
 /// Each has a thread to itself.
 const FILTERS_AT_ONCE_MAX: usize = 16;
+/// A browser can write a costly filter, so those get only one of a team's turns.
+const COSTLY_AT_ONCE_MAX: usize = TEAMS_SERVED_MIN;
+/// With those that wait, since they hold their rows meanwhile.
+const COSTLY_CALLS_MAX: usize = 8 * TEAMS_SERVED_MIN;
 const HELD_BYTES_MAX: usize = 512 << 20;
 const TEAMS_SERVED_MIN: usize = 4;
 /// A row is held as it was and as it is, and each again in JSON, where a control character takes six bytes.
@@ -77,6 +81,8 @@ pub struct Feeds {
     definitions: Definitions,
     reads: Shares,
     filters: Shares,
+    costly_filters: Shares,
+    costly_calls: Shares,
     /// Large rows while they are read, and answers until their clients have taken them.
     held_bytes: Shares,
     /// Rows that wait to be filtered. Those that hold this wait for `held_bytes`, and never the other way round.
@@ -88,19 +94,19 @@ pub struct Feeds {
 
 impl Default for Feeds {
     fn default() -> Self {
-        let [reads, filters, held_bytes, row_bytes, cache_bytes] =
-            [READS_AT_ONCE_MAX, FILTERS_AT_ONCE_MAX, HELD_BYTES_MAX, HELD_BYTES_MAX, ALL_CACHES_BYTES_MAX]
-                .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+        let shares = |all| Shares::new(all, all / TEAMS_SERVED_MIN);
         Self {
             batches: Sharing::default(),
             definitions: Definitions::default(),
             caches: Sharing::default(),
             leftovers: Leftovers::default(),
-            reads,
-            filters,
-            held_bytes,
-            row_bytes,
-            cache_bytes,
+            reads: shares(READS_AT_ONCE_MAX),
+            filters: shares(FILTERS_AT_ONCE_MAX),
+            costly_filters: shares(COSTLY_AT_ONCE_MAX),
+            costly_calls: shares(COSTLY_CALLS_MAX),
+            held_bytes: shares(HELD_BYTES_MAX),
+            row_bytes: shares(HELD_BYTES_MAX),
+            cache_bytes: shares(ALL_CACHES_BYTES_MAX),
         }
     }
 }
@@ -210,6 +216,8 @@ impl Gateway {
         shape: &Arc<Shape>,
         rows: Arc<(Rows, Permit)>,
     ) -> Result<Messages<Bytes>> {
+        let costly_turn =
+            if shape.is_costly(&rows.0) { Some(self.turn_for_costly_filter(row).await?) } else { None };
         let turn = self.turn(self.copies.feeds.filters.of(tenant_of(row)), "filters of shapes").await?;
         let room = match rows.0.bytes {
             ..=USUAL_ANSWER_BYTES_MAX => None,
@@ -217,7 +225,8 @@ impl Gateway {
         };
         let shape = shape.clone();
         // The thread keeps the turn and the room, since it goes on if the client leaves.
-        let filtered = tokio::task::spawn_blocking(move || (shape.messages(&rows.0), turn, room));
+        let filtered =
+            tokio::task::spawn_blocking(move || (shape.messages(&rows.0), (turn, costly_turn), room));
         let (Messages { first_at, json, schema }, _turn, room) =
             filtered.await.map_err(Failure::unavailable)?;
         let json = match json {
@@ -225,6 +234,13 @@ impl Gateway {
             Err(error) => Err(error),
         };
         Ok(Messages { first_at, json, schema })
+    }
+
+    async fn turn_for_costly_filter(&self, row: &Row) -> Result<[Permit; 2]> {
+        let Feeds { costly_filters, costly_calls, .. } = &self.copies.feeds;
+        let place = costly_calls.of(tenant_of(row)).try_take(1);
+        let place = place.map_err(|_| Failure::overloaded("too many costly filters are waiting", 5000))?;
+        Ok([place, self.turn(costly_filters.of(tenant_of(row)), "costly filters").await?])
     }
 
     /// Absent if the database has a page server, or is small.
