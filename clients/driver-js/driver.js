@@ -171,7 +171,10 @@ test("Node's own HTTP client and fetch report each kind of failure alike", async
     [head(429, busy.length, "retry-after: 7\r\n") + busy, { code: "OVERLOADED", retryAfterMs: 7000 }],
   ];
   for (const create of [createClient, createWebClient]) {
-    assert.equal((await create({ url, authToken }).execute("SELECT printf('%.*c', 99999, '✓')")).rows[0][0], "✓".repeat(99999));
+    assert.equal(
+      (await create({ url, authToken }).execute("SELECT printf('%.*c', 99999, '✓')")).rows[0][0],
+      "✓".repeat(99999),
+    );
     for (const [reply, outcome] of outcomes) {
       let requests = 0;
       const server = createServer((socket) => socket.once("data", () => socket.end(reply, () => requests++)));

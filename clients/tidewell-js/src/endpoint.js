@@ -29,7 +29,9 @@ export function sleep(ms) {
 
 /** @param {any} error */
 function unanswered(error) {
-  const reason = [error?.message, error?.cause?.message || error?.cause?.code || error?.code].filter(Boolean).join(": ");
+  const reason = [error?.message, error?.cause?.message || error?.cause?.code || error?.code]
+    .filter(Boolean)
+    .join(": ");
   return UNSENT.includes(error?.cause?.code ?? error?.code)
     ? failure("UNAVAILABLE", `the gateway can't be reached, so nothing was sent (${reason})`, error)
     : failure("OUTCOME_UNKNOWN", `a network error left this request with no answer (${reason})`, error);

@@ -28,7 +28,9 @@ export function nodeTransport(base, headers) {
         reply.on("data", (part) => {
           text += part;
         });
-        reply.on("end", () => resolve({ status: reply.statusCode ?? 0, retryAfter: reply.headers["retry-after"], text }));
+        reply.on("end", () =>
+          resolve({ status: reply.statusCode ?? 0, retryAfter: reply.headers["retry-after"], text }),
+        );
       });
       sent.end(body);
     });
