@@ -10,6 +10,29 @@ That read reports the damage, so later commits are refused as before. Slots of o
 
 Reading each block whole before a commit was the other way. It would add a round of 175 ms to most first writes.
 
-A garbled slot or interior page is still hidden by an outline that was made before the damage. A tier hides a garbled block in the same way, and that is the same as damage just after the commit. But 0.3.0 had no such copy of an idle database, and refused the commit, so this part stays open. [A tester](../../measurements/storage-tested.md) met it with 9 of 37 commits.
+## Slots and interior pages
 
-**Test.** `a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage`. `known-issues/outline_hides_a_garbled_slot.py` shows the open part.
+That fix left a garbled slot or interior page hidden by an outline that was made before the damage. 0.3.0 had no such copy of an idle database, and refused the commit. [A tester](../../measurements/storage-tested.md) lost 9 of 37 commits that way.
+
+**Fix.** Before a settled head is recorded, the page server reads from the store itself each cached block under the wake's commits. Those are the groups of the pages in its records, and the groups that its checkpoints have changed.
+A bad seal then starts the usual rescue, which saves the outline and the leaves that the tier has. So a garbled block has the same guarantee as a lost object: its commit survives unless the tier goes first.
+
+| event | what it does to the check |
+| --- | --- |
+| a restore or a branch | Blocks of other generations and of ancestors are checked like any others. A restore changes no block |
+| a fail-over | The next server checks all the records since the last snapshot, if it has a copy of their blocks. What only the lost server had is gone, as for a lost object |
+| an erasure or an eviction | An eviction waits for the check, and forgets which blocks have passed |
+| a token | Nothing |
+| a budget | The reads are background work of the database's team. They give way to a new commit's upload after 3 s |
+
+| option | cost | why not |
+| --- | --- | --- |
+| check before the commit | a round of 175 ms in most first writes | the first transaction's p99 is the main job |
+| check every block that the wake has read | about 30 MB for each session that writes | a block that no commit changed can't lose one |
+| read only the slots and interior pages again | three small requests a block | the tier can hide a garbled leaf too, and upper blocks need their seal |
+| read the changed pages through an empty cache | fetches again all that a cold wake has just fetched | |
+| **chosen:** changed groups, after the commit | a block for each changed page outside the wake set, once in 15 minutes | |
+
+A settled head stores its whole manifest afresh, so a garbled manifest needs no such check.
+
+**Tests.** `hidden_damage` has three. Without the check, the two that garble a slot lose their row.

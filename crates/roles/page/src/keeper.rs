@@ -36,11 +36,14 @@ pub struct Keeper<'a> {
     station: &'a Station,
     timeline: &'a Timeline,
     generation: Generation,
+    /// Earlier wakes have covered the commits up to here.
+    covered: Position,
 }
 
 impl<'a> Keeper<'a> {
     pub fn new(station: &'a Station, timeline: &'a Timeline) -> Self {
-        Self { station, timeline, generation: station.row().generation }
+        let covered = timeline.head().filter(Head::is_settled).map(|head| head.reference.position);
+        Self { station, timeline, generation: station.row().generation, covered: covered.unwrap_or_default() }
     }
 
     fn standing(&self, row: &Row) -> Standing {
@@ -265,6 +268,16 @@ impl<'a> Keeper<'a> {
                 return Ok(());
             }
         };
+
+        let position = head.reference().position;
+        if head.is_settled() && self.covered < position && position == timeline.applied().position {
+            let (server, database) = (&station.server, &station.database);
+            tokio::select! {
+                biased;
+                () = Box::pin(crate::vouching::cover_blocks(server, database, timeline, (&head, self.covered))) => {}
+                () = self.until_records_wait(|| Some(position)) => {}
+            }
+        }
 
         let now = Timestamp::now().0;
         let sweep_soon = schedule::covers_an_upload(&pins, head.reference().position);

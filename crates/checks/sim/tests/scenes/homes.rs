@@ -4,6 +4,7 @@ mod busy_link;
 mod erased_rows;
 mod footholds;
 mod garbled_packs;
+mod hidden_damage;
 mod known_damage;
 mod lost_commits;
 mod lost_objects;

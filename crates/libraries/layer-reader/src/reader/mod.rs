@@ -9,6 +9,7 @@ mod habits;
 mod outlines;
 mod parts;
 mod picks;
+mod underlying;
 mod upper;
 mod warming;
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -9,7 +10,7 @@ use tidewell_core::{DatabaseId, FormatError};
 use tidewell_layer_format::{Extent, Result, in_object};
 
 use crate::store::transfers::Transfer;
-use crate::{Cached, Key, Store};
+use crate::{Cached, Key, Object, Store};
 
 /// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.
 const GAP_BYTES_MAX: u64 = 256 << 10;
@@ -73,8 +74,15 @@ pub async fn transfer_piece<T>(
     if let Some(piece) = Box::pin(warmed).await {
         return decode(piece).map_err(in_object(&key));
     }
-    let fetch = transfer.fetch_range(&key, extent.range());
-    transfer.store.kept_or((&key, extent.range()), fetch, |sealed| extent.open(&key, sealed, &decode)).await
+    let mut asked = None;
+    let fetch = async {
+        asked = Some(Instant::now());
+        transfer.fetch_range(&key, extent.range()).await
+    };
+    let open = |sealed| extent.open(&key, sealed, &decode);
+    let piece = transfer.store.kept_or((&key, extent.range()), fetch, open).await?;
+    asked.inspect(|&at| transfer.store.hear_of_piece(Object::holding(extent, database), extent.offset, at));
+    Ok(piece)
 }
 
 /// Gathers pieces into ranges that are each worth one request.

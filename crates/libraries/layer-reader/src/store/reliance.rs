@@ -55,7 +55,11 @@ impl Object {
     }
 }
 
-pub(crate) struct Words(Cache<Object, Arc<Word>>);
+pub(crate) struct Words {
+    objects: Cache<Object, Arc<Word>>,
+    /// When the store last gave the piece at each offset, with a sound seal.
+    pieces: Cache<(Object, u32), Instant>,
+}
 
 #[derive(Default)]
 struct Word {
@@ -78,16 +82,17 @@ impl Word {
 
 impl Words {
     pub fn new() -> Self {
-        Self(Cache::new(WORDS_KEPT))
+        Self { objects: Cache::new(WORDS_KEPT), pieces: Cache::new(WORDS_KEPT) }
     }
 
     pub fn forget(&self, owner: DatabaseId) {
-        self.0.retain(|object, _| object.owner != owner);
+        self.objects.retain(|object, _| object.owner != owner);
+        self.pieces.retain(|(object, _), _| object.owner != owner);
     }
 
     fn on(&self, object: Object) -> Arc<Word> {
         let Ok(word) =
-            self.0.get_or_insert_with(&object, || Ok::<_, std::convert::Infallible>(Arc::default()));
+            self.objects.get_or_insert_with(&object, || Ok::<_, std::convert::Infallible>(Arc::default()));
         word
     }
 }
@@ -117,8 +122,19 @@ impl Store {
         }
     }
 
+    /// The store has given a sound piece, to a request that was sent then.
+    pub(crate) fn hear_of_piece(&self, object: Object, offset: u32, asked: Instant) {
+        if self.is_heard {
+            self.words().pieces.insert((object, offset), asked);
+        }
+    }
+
+    pub fn has_word_on_piece(&self, object: Object, offset: u32, age_max: Duration) -> bool {
+        self.words().pieces.get(&(object, offset)).is_some_and(|at| at.elapsed() < age_max)
+    }
+
     pub fn has_word_on(&self, object: Object, age_max: Duration) -> bool {
-        self.words().0.get(&object).and_then(|word| word.at()).is_some_and(|at| at.elapsed() < age_max)
+        self.words().objects.get(&object).and_then(|word| word.at()).is_some_and(|at| at.elapsed() < age_max)
     }
 
     /// Asks for the object, unless the store's word on it is younger than that. Any word that comes meanwhile will do,
@@ -160,12 +176,12 @@ impl Store {
     /// Reads a piece from the store itself, and checks its seal. An extent that begins in some other, sound piece is no piece.
     pub async fn confirm_piece(&self, object: Object, (offset, length): (u32, u32)) -> Result<()> {
         let extent = Extent { owner: None, object: object.id, offset, length };
-        let store = self.past_tier();
+        let (store, asked) = (self.past_tier(), Instant::now());
         let read =
             async |extent| fetch_many(&store, vec![extent], |_| object.key(), |_| Ok(())).await.map(drop);
         let damage = match read(extent).await {
             Err(damage @ Error::Damaged { .. }) => damage,
-            outcome => return outcome,
+            outcome => return outcome.inspect(|()| self.hear_of_piece(object, offset, asked)),
         };
         match store.piece_around(object, offset).await? {
             Some(other) if other != extent => {

@@ -5,13 +5,14 @@
 //!
 //! A [`look`] at all of the present state's objects runs in the background, since a compute may have pages that this server
 //! never read. A commit can still come between a loss and its discovery, so a wake's objects are asked for again before
-//! it ends, and [`rescue`] saves what the tier and memory have of them.
+//! it ends, the [`seals`] under its commits are checked, and [`rescue`] saves what the tier and memory have of them.
 //!
 //! A known loss is marked in the database's row, which stops its commits on any compute, and outlasts this process.
 
 mod look;
 mod questions;
 mod rescue;
+mod seals;
 pub mod suspects;
 mod unread;
 
@@ -27,6 +28,7 @@ use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use self::questions::{Questions, check, heads_of, present_objects};
+pub use self::seals::cover_blocks;
 use crate::context::within;
 use crate::database::Database;
 use crate::failure::{self, RETRY_PAUSE};

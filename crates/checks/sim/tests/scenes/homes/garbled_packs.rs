@@ -11,22 +11,23 @@ use super::{NAME, PATIENT, Shop, play};
 use crate::keys;
 
 impl Shop<'_> {
-    async fn part_of_a_row(&self, table: &str) -> Vec<u8> {
+    pub(super) async fn part_of_a_row(&self, table: &str) -> Vec<u8> {
         let hex =
             self.api.database(NAME).value(&format!("SELECT hex(pad) FROM {table} WHERE id = 700")).await;
         (50..70).map(|at| u8::from_str_radix(&hex.as_str().unwrap()[2 * at..][..2], 16).unwrap()).collect()
     }
 
     async fn garble(&self, part: &[u8]) {
-        self.flip(part).await;
+        self.flip(part, <[u8]>::len).await;
         self.lose_every_cache().await;
     }
 
-    /// Flips a bit of these bytes wherever the store has them.
-    async fn flip(&self, part: &[u8]) {
+    /// Flips a bit wherever the store has these bytes, at a place that is chosen by all that comes before them.
+    pub(super) async fn flip(&self, part: &[u8], place: impl Fn(&[u8]) -> usize) {
         let mut is_found = false;
         for (key, mut bytes) in self.objects().await {
             if let Some(at) = bytes.windows(part.len()).position(|it| it == part) {
+                let at = place(&bytes[..at]);
                 bytes[at] ^= 1;
                 self.lab.bucket().put(&key, bytes.into()).await.unwrap();
                 is_found = true;
@@ -40,28 +41,6 @@ impl Shop<'_> {
         let path = format!("databases/{NAME}/restore");
         self.api.call("POST", &path, json!({"position": position})).await.err().map(|it| it.code)
     }
-}
-
-#[test]
-fn a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage() {
-    play(PATIENT, async |shop| {
-        let database = shop.api.database(NAME);
-        database
-            .run(
-                "CREATE TABLE wide (id INTEGER PRIMARY KEY, n, pad);
-                 INSERT INTO wide SELECT value, 0, randomblob(900) FROM generate_series(-5300, 6700)",
-            )
-            .await;
-        let row = shop.part_of_a_row("wide").await;
-        shop.api.age(NAME).await;
-        shop.flip(&row).await;
-        database.run("UPDATE wide SET n = 1 WHERE id = 680").await;
-        shop.lose_every_cache().await;
-        assert_eq!(database.value("SELECT n FROM wide WHERE id = 680").await, 1);
-        for sql in ["UPDATE wide SET n = 2 WHERE id = 680", "SELECT pad FROM wide WHERE id = 700"] {
-            assert_eq!(database.script(sql).await.unwrap_err().code, "DAMAGED", "{sql}");
-        }
-    });
 }
 
 #[test]

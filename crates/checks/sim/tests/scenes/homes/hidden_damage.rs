@@ -1,0 +1,66 @@
+//! Commits to a block that the store has garbled, while a foothold hides that.
+
+use super::{NAME, PATIENT, Shop, play};
+
+const ONE_ROW: &str = "UPDATE wide SET n = 1 WHERE id = 680";
+
+/// The highest byte of the first slot's page number, in the block that these bytes end in.
+fn first_slot(before: &[u8]) -> usize {
+    before.windows(4).rposition(|it| it == b"TWb2").unwrap() + 11
+}
+
+impl Shop<'_> {
+    async fn commit_beside_damage(&self, place: fn(&[u8]) -> usize, sql: &str) {
+        let database = self.api.database(NAME);
+        database
+            .run(
+                "CREATE TABLE wide (id INTEGER PRIMARY KEY, n, pad);
+                 INSERT INTO wide SELECT value, 0, randomblob(900) FROM generate_series(-5300, 6700)",
+            )
+            .await;
+        let row = self.part_of_a_row("wide").await;
+        self.api.age(NAME).await;
+        self.flip(&row, place).await;
+        database.run(sql).await;
+    }
+
+    async fn require_the_row_and_no_more_commits(&self) {
+        let database = self.api.database(NAME);
+        self.lose_every_cache().await;
+        assert_eq!(database.value("SELECT n FROM wide WHERE id = 680").await, 1);
+        assert_eq!(
+            database.script("UPDATE wide SET n = 2 WHERE id = 680").await.unwrap_err().code,
+            "DAMAGED"
+        );
+    }
+}
+
+#[test]
+fn a_commit_beside_a_garbled_leaf_outlives_the_foothold_that_hid_the_damage() {
+    play(PATIENT, async |shop| {
+        shop.commit_beside_damage(<[u8]>::len, ONE_ROW).await;
+        shop.require_the_row_and_no_more_commits().await;
+        let garbled = shop.api.database(NAME).script("SELECT pad FROM wide WHERE id = 700").await;
+        assert_eq!(garbled.unwrap_err().code, "DAMAGED");
+    });
+}
+
+#[test]
+fn so_does_one_beside_a_garbled_slot_once_its_wake_has_ended() {
+    play(PATIENT, async |shop| {
+        shop.commit_beside_damage(first_slot, ONE_ROW).await;
+        shop.api.evict(NAME).await;
+        shop.require_the_row_and_no_more_commits().await;
+    });
+}
+
+#[test]
+fn and_one_that_has_gone_into_a_checkpoint() {
+    play(PATIENT, async |shop| {
+        shop.commit_beside_damage(first_slot, ONE_ROW).await;
+        let more = "INSERT INTO wide SELECT value, 0, randomblob(900) FROM generate_series(7000, 9000)";
+        shop.api.database(NAME).run(more).await;
+        shop.api.evict(NAME).await;
+        shop.require_the_row_and_no_more_commits().await;
+    });
+}
