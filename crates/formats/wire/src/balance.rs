@@ -62,7 +62,8 @@ pub struct Candidate {
     pub load: f64,
     /// The most that its next node would have to fetch.
     pub bytes: u64,
-    /// Its other nodes of that role: its replicas' computes, or the rest of its open segment.
+    /// Its other nodes of that role: its replicas' computes, or the rest of its open segment. If it is large, also its
+    /// page server where it would leave a compute, and the other way round.
     pub beside: Vec<NodeName>,
     /// Only where it would leave a page server.
     pub home: Option<NodeName>,

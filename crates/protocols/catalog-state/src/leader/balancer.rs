@@ -25,7 +25,7 @@ pub use self::workers::Workers;
 const STRAINED_ABOVE: f64 = 1.2;
 const RELIEVED_BELOW: f64 = 1.08;
 const AIM: f64 = 1.04;
-/// For a database that would then read from the store. A wake leaves its home at the same load.
+/// For a database that would then read from the store, or have its compute and page server in one zone. A wake leaves its home at the same load.
 const LEAVES_ITS_PAGES_ABOVE: f64 = 2.4;
 const STRAINED_ROUNDS_MIN: u32 = 3;
 /// The databases that seem busiest go first, so a relief is smaller than it seems. The lower limit holds until that shows.
@@ -206,6 +206,7 @@ impl Plan<'_> {
     fn shift(&mut self, from: &NodeName, compute: &NodeName, candidate: &Candidate) -> Option<NodeName> {
         let Candidate { load, ref beside, ref home, reads_from_disk, .. } = *candidate;
         let is_urgent = self.workers.is_full_compute(from);
+        let is_dire = self.loads[from] > LEAVES_ITS_PAGES_ABOVE * self.mean;
         let is_steady = |wait: &Wait| self.round >= if is_urgent { wait.halfway } else { wait.until };
         let suits = |to: &&NodeName| {
             self.receivers.get(to).is_some_and(is_steady)
@@ -213,8 +214,9 @@ impl Plan<'_> {
                     there < self.mean && load <= GAP_SHARE_MAX * (self.loads[from] - there)
                 })
                 && self.workers.may_replace(from, to, beside)
+                && (is_urgent || is_dire || self.workers.keeps_caches_apart(from, to, beside))
         };
-        let may_roam = !reads_from_disk || self.loads[from] > LEAVES_ITS_PAGES_ABOVE * self.mean;
+        let may_roam = !reads_from_disk || is_dire;
         let emptiest_neighbour = || {
             self.workers
                 .neighbourhoods(self.role, compute)

@@ -10,6 +10,8 @@
 //! 3. the emptiest fit neighbour, in a window of the ring that doubles until it has one;
 //! 4. the node with the fewest drawbacks.
 //!
+//! The second and third prefer a node outside the zone of the database's other cache, so that no zone's loss takes both.
+//!
 //! In a large fleet the window doubles only twice if one of its nodes is merely unfit, so a placement's cost has a bound.
 //!
 //! The third stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
@@ -75,6 +77,8 @@ pub struct Wish<'a> {
     pub last: Option<&'a NodeName>,
     /// Where the node that it will talk to stands.
     pub near: Option<Stretch>,
+    /// That node's zone, if the database would be slow to start with neither.
+    pub apart_from: Option<&'a str>,
     pub avoid: &'a [NodeName],
     /// Those that are cut from a node that it will talk to, and those with any bad link to one.
     pub cut: &'a [NodeName],
@@ -89,6 +93,7 @@ impl Wish<'_> {
             second_home: None,
             last: None,
             near: None,
+            apart_from: None,
             avoid: &[],
             cut: &[],
             ill_linked: &[],
@@ -152,6 +157,10 @@ impl<'a> Candidate<'a> {
             wish.avoid.contains(name),
             vitals.pressure >= PRESSURE_HIGH,
         ]
+    }
+
+    fn is_apart(&self, wish: &Wish) -> bool {
+        wish.apart_from.is_none() || self.peer.state.info.zone.as_deref() != wish.apart_from
     }
 
     fn emptiness(&self) -> (u64, u64) {
@@ -256,7 +265,9 @@ pub fn choose(
         .chain(wish.second_home)
         .find_map(|home| fit(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
     let last = || wish.last.filter(|last| wish.role != Role::Page || is_within_reach(fleet, wish, last));
-    if let Some(one) = home.or_else(|| fit(last()?, limits.slow_if_cached_margin_s, 1.0)) {
+    let last = || fit(last()?, limits.slow_if_cached_margin_s, 1.0);
+    // A page server's disk outlasts a compute's memory, so it is the compute that gives way.
+    if let Some(one) = home.or_else(|| last().filter(|one| wish.role == Role::Page || one.is_apart(wish))) {
         return Some(chosen(one, Reason::Home));
     }
 
@@ -269,8 +280,13 @@ pub fn choose(
         )
     };
     for (turn, width) in (1..).zip(ring.widths_from(window)) {
-        let pool: Vec<_> =
+        let mut pool: Vec<_> =
             ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
+        if pool.iter().any(|one| one.is_apart(wish)) {
+            pool.retain(|one| one.is_apart(wish));
+        } else if let Some(one) = last() {
+            return Some(chosen(one, Reason::Home));
+        }
         let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
         let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
         if let Some(one) = cool.min_by_key(Candidate::emptiness) {

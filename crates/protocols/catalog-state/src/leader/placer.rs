@@ -2,7 +2,7 @@
 //!
 //! This remembers what each node has been given, and what a new placement should stay close to. [`super::choice`]
 //! picks the node. A database's compute should be beside its page server, or else beside the gateway that asks, and
-//! its page server beside its compute.
+//! its page server beside its compute. A large database has the two in different zones.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,10 +10,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidewell_core::format::mix;
 use tidewell_core::{DatabaseId, NodeName};
+use tidewell_wire::balance::SMALL_DATABASE_BYTES;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::links::Condition;
 use tidewell_wire::ring::Stretch;
-use tidewell_wire::row::Process;
+use tidewell_wire::row::{Process, Row};
 
 use super::blame::can_spare;
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose, is_within_reach};
@@ -191,7 +192,10 @@ impl Placer {
             }
             let steered = self.steered.get(&row.id).map(|(to, _)| to.clone());
             taken.extend(entry.last_compute.clone().filter(|_| steered.is_some()));
-            let wish = Wish { home: steered.as_ref(), near: near(), avoid: &taken, ..wish };
+            let coming = self.flights.get(&(row.id, Slot::Pages)).map(|flight| &flight.0);
+            let servers = row.page_server.iter().chain(coming).chain(entry.page_servers());
+            let apart_from = zone_to_leave(fleet, row, servers);
+            let wish = Wish { home: steered.as_ref(), near: near(), apart_from, avoid: &taken, ..wish };
             // A home stays where it is, so the compute follows it.
             let is_near = |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
             let last = entry.last_compute.as_ref().filter(is_near);
@@ -240,6 +244,7 @@ impl Placer {
             second_home,
             last,
             near,
+            apart_from: zone_to_leave(fleet, row, [flight(Slot::Primary), owner].into_iter().flatten()),
             avoid: &[],
             cut: &cut,
             ill_linked: &ill_linked,
@@ -288,6 +293,17 @@ fn badly_linked(fleet: &Liveness, from: Option<&NodeName>, role: Role) -> [Vec<N
     let works = |node: &&NodeName| fleet.peer(node).is_some_and(|peer| peer.takes_work());
     let can_avoid = can_spare(any.iter().filter(works).count(), fleet.ring(role).nodes().len());
     [cut, if can_avoid { any } else { Vec::new() }]
+}
+
+/// The zone of the first of these nodes that works. With both its compute and its page server lost, a busy database would
+/// have to fetch its indexes from the store, which takes a small one no time.
+fn zone_to_leave<'a, 'b>(
+    fleet: &'a Liveness,
+    row: &Row,
+    nodes: impl Iterator<Item = &'b NodeName>,
+) -> Option<&'a str> {
+    (u64::from(row.page_count) * row.page_size.bytes() as u64 > SMALL_DATABASE_BYTES).then_some(())?;
+    nodes.filter_map(|node| fleet.peer(node)).find(|peer| peer.takes_work())?.state.info.zone.as_deref()
 }
 
 fn stretch(fleet: &Liveness, role: Role, node: Option<&NodeName>) -> Option<Stretch> {

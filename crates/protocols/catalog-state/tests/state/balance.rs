@@ -22,6 +22,7 @@ struct Database {
     nodes: Vec<NodeName>,
     home: Option<NodeName>,
     reads_from_disk: bool,
+    is_large: bool,
 }
 
 struct Model {
@@ -61,7 +62,10 @@ impl Model {
 
     fn add(&mut self, count: usize, load: f64, nodes: &str) -> &mut [Database] {
         let (nodes, before) = (nodes.split(' ').map(Into::into).collect(), self.databases.len());
-        self.databases.resize(before + count, Database { load, nodes, home: None, reads_from_disk: false });
+        self.databases.resize(
+            before + count,
+            Database { load, nodes, home: None, reads_from_disk: false, is_large: false },
+        );
         &mut self.databases[before..]
     }
 
@@ -69,18 +73,19 @@ impl Model {
         let role = |node: &NodeName| self.fleet.peer(node).unwrap().state.info.role;
         let (computes, strained) = (self.fleet.ring(Role::Compute).nodes(), self.balancer.strained());
         let mut reports = BTreeMap::from_iter(computes.iter().map(|name| (name.clone(), Burdens::new())));
-        for (id, Database { load, nodes, home, reads_from_disk }) in (0..).zip(&self.databases) {
+        for (id, Database { load, nodes, home, reads_from_disk, is_large }) in (0..).zip(&self.databases) {
             self.ticks += 1;
             let load = load * (1.0 + self.noise * ((mix(self.ticks) % 2001) as f64 / 1000.0 - 1.0));
             for node in nodes {
+                let are_caches = |other| role(other) != Role::Log && role(node) != Role::Log;
+                let counts = |other| role(other) == role(node) || *is_large && are_caches(other);
                 let burden = reports.get_mut(&nodes[0]).unwrap().entry(node.clone()).or_default();
                 burden.total += Total::of_one(load);
                 burden.candidates.extend(strained.contains(node).then(|| Candidate {
                     database: DatabaseId(id),
                     load,
                     bytes: 0,
-                    beside:
-                        nodes.iter().filter(|it| *it != node && role(it) == role(node)).cloned().collect(),
+                    beside: nodes.iter().filter(|it| *it != node && counts(*it)).cloned().collect(),
                     home: home.clone().filter(|_| role(node) == Role::Page),
                     reads_from_disk: *reads_from_disk,
                 }));
@@ -255,4 +260,19 @@ fn a_database_with_no_home_stays_with_the_pages_that_it_is_reading() {
     model.add(9, 100.0, FIRSTS).iter_mut().for_each(|it| it.reads_from_disk = true);
     model.run(ROUNDS_IN_TWO_MINUTES);
     assert_eq!(model.load("page-1"), 700.0, "it sheds only what is over 2.4 times the mean");
+}
+
+#[test]
+fn a_move_brings_a_large_databases_compute_and_page_server_into_one_zone_only_from_a_node_in_great_need() {
+    let together = |is_large, others_load| {
+        let mut model = Model::new("compute-1@a compute-2@b compute-3@c page-1@a page-2@b page-3@c");
+        model.add(60, 50.0, "compute-1 page-2").iter_mut().for_each(|it| it.is_large = is_large);
+        model.add(1, others_load, "compute-3 page-3");
+        assert!(!model.run(ROUNDS_IN_TWO_MINUTES).is_empty());
+        let zone = |node| &model.fleet.peer(node).unwrap().state.info.zone;
+        model.databases[..60].iter().filter(|it| zone(&it.nodes[0]) == zone(&it.nodes[1])).count()
+    };
+    assert_eq!(together(true, 900.0), 0);
+    assert!(together(false, 900.0) > 10);
+    assert!(together(true, 100.0) > 0);
 }

@@ -1,7 +1,8 @@
-use tidewell_catalog_state::leader::{Liveness, Placer};
+use tidewell_catalog_state::leader::{Liveness, Placer, Want};
 use tidewell_core::NodeName;
+use tidewell_wire::fleet::{NodeInfo, Vitals};
 
-use crate::leader::{TICK, beat, kill};
+use crate::leader::{TICK, beat, info, kill};
 use crate::*;
 
 fn move_home(from: Option<&str>, to: &str) -> Command {
@@ -61,4 +62,35 @@ fn a_home_moves_only_from_where_it_is_and_evictions_reach_all_that_may_have_copi
     let entry = catalog.entry(DB);
     assert_eq!(entry.row.extras.home, Some("page-2".into()));
     assert!(entry.cached_on().unwrap().into_iter().map(NodeName::as_str).eq(["page-1", "page-2", "page-4"]));
+}
+
+/// Three computes and three page servers, with those of one number in one zone.
+fn in_three_zones() -> Liveness {
+    let mut fleet = Liveness::new(1, []);
+    for (role, n) in ["compute", "page"].into_iter().flat_map(|role| (1..=3).map(move |n| (role, n))) {
+        let info = NodeInfo { zone: Some(n.to_string()), ..info(&format!("{role}-{n}"), 1) };
+        fleet.heard(info, Vitals { ready: true, ..Vitals::default() });
+    }
+    fleet
+}
+
+#[test]
+fn a_large_database_has_its_compute_and_its_page_server_in_different_zones_while_load_allows() {
+    let (mut entry, fleet) = (Catalog::at(0).entry(DB), in_three_zones());
+    let mut together = |page_count, home: Option<&str>, busy: &[&str]| {
+        let mut placer = Placer::new(busy.iter().map(|name| ((*name).into(), 1000)).collect());
+        (entry.row.page_count, entry.row.extras.home) = (page_count, home.map(Into::into));
+        entry.last_compute = home.map(|_| "compute-1".into());
+        let shares_a_zone = |_: &u32| {
+            entry.row.id.0 += 1;
+            let compute = placer.compute(&fleet, &entry, Want::Primary, None).unwrap();
+            let server = placer.page_server(&fleet, &entry).unwrap();
+            compute.as_str().chars().last() == server.as_str().chars().last()
+        };
+        (0..9).filter(shares_a_zone).count()
+    };
+    for home in [None, Some("page-1")] {
+        assert_eq!([together(1000, home, &[]), together(1 << 20, home, &[])], [9, 0], "{home:?}");
+    }
+    assert_eq!(together(1 << 20, Some("page-1"), &["compute-2", "compute-3"]), 9);
 }

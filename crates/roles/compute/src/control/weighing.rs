@@ -55,11 +55,18 @@ pub async fn weigh(host: Arc<Host>, Weigh { round, strained }: Weigh) -> Burdens
         let candidate = |role, node: &NodeName, load| {
             let pages = database.pages.versions().tip().page_count;
             let bytes = if role == Role::Log { 0 } else { u64::from(pages) * row.page_size.bytes() as u64 };
-            let beside = match role {
+            let mut beside = match role {
                 Role::Compute => row.replicas.iter().map(|replica| replica.process.node.clone()).collect(),
                 Role::Log => members().filter(|member| *member != node).cloned().collect(),
                 _ => Vec::new(),
             };
+            if bytes > SMALL_DATABASE_BYTES {
+                beside.extend(if role == Role::Page {
+                    Some(me.info.name.clone())
+                } else {
+                    row.page_server.clone()
+                });
+            }
             let home = row.extras.home.clone().filter(|_| role == Role::Page);
             let reads_from_disk = bytes > SMALL_DATABASE_BYTES && fetched > STEADY_FETCHING;
             Candidate { database: row.id, load, bytes, beside, home, reads_from_disk }

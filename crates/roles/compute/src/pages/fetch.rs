@@ -1,7 +1,7 @@
 //! Fetches of pages from the disk cache or the page server. Each runs in a task of its own, for all who want that version of the page.
 //!
-//! A prefetch is one call, whose pages are streamed back and which is never repeated. A page that a statement is waiting
-//! for is asked for until it comes, even if a prefetch has it: that is what moves it up the server's queue.
+//! A prefetch is one call, whose pages are streamed back and which is repeated only at a new page server. A page that a
+//! statement is waiting for is asked for until it comes, even if a prefetch has it: that moves it up the server's queue.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -111,17 +111,16 @@ impl Pages {
             self.receive(link, request, snapshot, wanted)
         };
         let outcome = if class.blocks_a_statement() {
+            let stake = server::Stake { position: unchanged_until, keeps_missing: self.keeps_missing() };
             let ended_elsewhere = join_all(wanted.iter().map(|(_, fetch)| fetch.image.wait()));
             tokio::select! {
                 biased;
-                outcome = server::persist(&self.paging, claim, Some(unchanged_until), call) => outcome,
+                outcome = server::persist(&self.paging, claim, Some(stake), call) => outcome,
                 _ = ended_elsewhere => Ok(()),
             }
-        } else if let Some(server) = &claim.page_server() {
-            let patience = if class == ReadClass::Speculative { GUESS_PATIENCE } else { PREFETCH_PATIENCE };
-            call(claim.context.page_link(server), patience).await.unwrap_or(Err(PageError::NotHere))
         } else {
-            Err(PageError::NotHere)
+            let patience = if class == ReadClass::Speculative { GUESS_PATIENCE } else { PREFETCH_PATIENCE };
+            server::follow(claim, |link| call(link, patience)).await
         };
         claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
         if self.versions().trust.is_in_doubt() {
@@ -154,7 +153,10 @@ impl Pages {
         while !wanted.is_empty() {
             let reply = match request.class.blocks_a_statement() {
                 true => replies.next().await,
-                false => timeout(request.patience, replies.next()).await.ok().flatten(),
+                false => match timeout(request.patience, replies.next()).await {
+                    Ok(reply) => reply,
+                    Err(_) => return Ok(Err(PageError::NotHere)),
+                },
             };
             let reply = reply.unwrap_or(Err(CallError::Lost))?;
             if let Err(error) = reply.and_then(|reply| self.take_in(snapshot, reply, &mut wanted)) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::select;
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tidewell_core::{PageNo, ReadClass};
@@ -20,6 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::Pages;
 use super::fetch::PREFETCH_PATIENCE;
 use super::fetching::Version;
+use super::server::until_moved;
 use super::versions::{Found, Snapshot, Versions};
 
 /// For all databases together, each of about `BYTES_A_CALL`. A page that a wake needs is never behind more.
@@ -99,7 +101,8 @@ impl Pages {
                 (versions.tip(), parents, missing, pages)
             };
             if !missing.is_empty() {
-                self.fetch_to_fill(tip, missing).await;
+                // A silent server mustn't keep the turn, which other databases' fills wait for.
+                select(pin!(until_moved(&self.claim)), pin!(self.fetch_to_fill(tip, missing))).await;
                 self.versions().resident().stop_expecting(&pages);
             }
             let fill = &mut *self.fill.lock();

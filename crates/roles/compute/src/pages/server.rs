@@ -38,6 +38,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const WITNESS_TIME: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
+/// A database that keeps missing leaves a server that is alive only once a read has waited this long. Its own misses are
+/// what makes that server late, and the next would first have to fetch its records and its indexes.
+const MISSING_STAYS_FOR: Duration = Duration::from_secs(4);
+
+/// What a move to another page server would cost a read.
+#[derive(Clone, Copy)]
+pub struct Stake {
+    /// The latest that it needs.
+    pub position: Position,
+    pub keeps_missing: bool,
+}
+
 pub async fn ask<T, C>(paging: &Arc<Paging>, claim: &Claim, request: &C) -> Result<T, ComputeError>
 where
     C: Call<Reply = Result<T, PageError>>,
@@ -45,12 +57,12 @@ where
     persist(paging, claim, None, |link, _| link.call(request)).await.map_err(refusal)
 }
 
-/// `call` is told how long the server has, so that it answers with its reason before this gives up. `position` is
-/// the latest that a read of pages needs.
+/// `call` is told how long the server has, so that it answers with its reason before this gives up. Only a read of
+/// pages has a `stake`.
 pub async fn persist<T, F>(
     paging: &Arc<Paging>,
     claim: &Claim,
-    position: Option<Position>,
+    stake: Option<Stake>,
     call: impl Fn(Link, Duration) -> F,
 ) -> Result<T, PageError>
 where
@@ -59,10 +71,10 @@ where
     let mut reason = "the page server isn't answering".to_owned();
     let failed = Notify::new();
     let attempts = async {
-        let (started, mut rows) = (Instant::now(), claim.watch_row());
+        let started = Instant::now();
         loop {
-            let (row, patience) = (claim.row(), (PATIENCE - REASON_TIME).saturating_sub(started.elapsed()));
-            let server = claim.page_server();
+            let (moved, server) = (until_moved(claim), claim.page_server());
+            let patience = (PATIENCE - REASON_TIME).saturating_sub(started.elapsed());
             let attempt = async {
                 match &server {
                     Some(server) => {
@@ -70,7 +82,7 @@ where
                             paging,
                             claim,
                             server,
-                            position,
+                            stake,
                             call(claim.context.page_link(server), patience),
                         )
                         .await
@@ -92,7 +104,6 @@ where
                 }
                 None
             };
-            let moved = async { drop(rows.wait_for(|new| new.page_server != row.page_server).await) };
             tokio::select! {
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
@@ -111,6 +122,37 @@ where
         () = claim.ended() => Err(PageError::NotHere),
         is_down = given_up => Err(if is_down { PageError::StoreDown } else { PageError::Unavailable(reason) }),
     }
+}
+
+/// Makes a call that no statement is blocked on. It is made again only if the row names another server before the answer
+/// has come, or soon after the connection is lost. A silent server would otherwise keep it for all of its patience.
+pub async fn follow<T, F>(claim: &Claim, call: impl Fn(Link) -> F) -> Result<T, PageError>
+where
+    F: Future<Output = Result<Result<T, PageError>, CallError>>,
+{
+    loop {
+        let (moved, server) = (until_moved(claim), claim.page_server().ok_or(PageError::NotHere)?);
+        let attempt = async {
+            let Ok(answer) = call(claim.context.page_link(&server)).await else {
+                claim.context.node.suspect(&server);
+                sleep(SUSPECT_AFTER).await;
+                return Err(PageError::NotHere);
+            };
+            answer
+        };
+        tokio::select! {
+            biased;
+            answer = attempt => return answer,
+            () = moved => {}
+        }
+    }
+}
+
+/// Ends once the row names another page server than it does now.
+pub fn until_moved(claim: &Claim) -> impl Future<Output = ()> + use<> {
+    let mut rows = claim.watch_row();
+    let named = rows.borrow().page_server.clone();
+    async move { drop(rows.wait_for(|new| new.page_server != named).await) }
 }
 
 /// Returns once a call has failed, and the store is then found to be down.
@@ -141,14 +183,14 @@ async fn wait_for<T>(
     paging: &Arc<Paging>,
     claim: &Claim,
     server: &NodeName,
-    position: Option<Position>,
+    stake: Option<Stake>,
     reply: impl Future<Output = Result<Result<T, PageError>, CallError>>,
 ) -> Result<T, PageError> {
     let mut timed = Timed::begin(paging, claim, server);
     let reply = tokio::select! {
         biased;
         reply = reply => reply,
-        never = worry(paging, claim, server, position) => match never {},
+        never = worry(paging, claim, server, stake) => match never {},
     };
     timed.is_answered = matches!(reply, Ok(Ok(_)));
     reply.unwrap_or_else(|_| {
@@ -158,19 +200,17 @@ async fn wait_for<T>(
 }
 
 /// Looks for a better server while a read waits. If the row then names one, the read starts again there.
-async fn worry(
-    paging: &Arc<Paging>,
-    claim: &Claim,
-    server: &NodeName,
-    position: Option<Position>,
-) -> Infallible {
-    let (node, mut suspect_at) = (&claim.context.node, Instant::now() + SUSPECT_AFTER);
+async fn worry(paging: &Arc<Paging>, claim: &Claim, server: &NodeName, stake: Option<Stake>) -> Infallible {
+    let (node, began) = (&claim.context.node, Instant::now());
+    let mut suspect_at = began + SUSPECT_AFTER;
     loop {
         sleep(LOOK_EVERY).await;
         let row = claim.row();
         let is_dead = node.view().fleet.nodes.get(server).is_some_and(|server| !server.alive);
         // Another server would first have to read whatever hasn't been uploaded, which may be why this one is late.
-        let is_cheap = position.is_some_and(|position| position <= row.uploaded());
+        let is_cheap = stake.is_some_and(|Stake { position, keeps_missing }| {
+            position <= row.uploaded() && (!keeps_missing || began.elapsed() >= MISSING_STAYS_FOR)
+        });
         if is_cheap && !claim.has_left_page_server.load(Relaxed) {
             hear_witness(paging, claim, server);
         }

@@ -105,6 +105,8 @@ enum Contents {
 #[derive(Clone)]
 pub(super) struct Writer {
     pub database: Database,
+    /// Those of its own commits in the open loop.
+    pub waits: Waits,
     contents: Contents,
     written_bytes: Arc<AtomicU64>,
     unuploaded: Arc<Unuploaded>,
@@ -112,7 +114,8 @@ pub(super) struct Writer {
 
 impl Writer {
     fn new(database: Database, contents: Contents) -> Self {
-        Self { database, contents, written_bytes: Arc::default(), unuploaded: Arc::default() }
+        let (waits, written_bytes, unuploaded) = Default::default();
+        Self { database, waits, contents, written_bytes, unuploaded }
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -165,6 +168,7 @@ impl Writer {
                     false => missed.record(due.elapsed()),
                 }
                 waits.record(due.elapsed());
+                writer.waits.record(due.elapsed());
                 Ok(())
             }
         })

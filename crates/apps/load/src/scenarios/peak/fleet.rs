@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rayon::prelude::*;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Options, Phase};
 use crate::{
@@ -39,6 +39,7 @@ const PAUSE: Duration = Duration::from_millis(1500);
 /// One wake in so many is fully cold.
 const COLD_EVERY: usize = 10;
 const HOT_CHECKS_AT_ONCE: usize = 8;
+const LOOK_BEFORE_PEAK: Duration = Duration::from_secs(2);
 
 pub struct Fleet<'a> {
     options: &'a Options,
@@ -217,12 +218,35 @@ impl<'a> Fleet<'a> {
         });
         tokio::try_join!(
             try_join_all(commits),
-            try_join_all(self.hot.iter().map(|writer| writer.steady(bench, &ends))),
+            try_join_all(self.hot.iter().map(|writer| self.write_hot(writer, &ends, periods))),
             try_join_all(shares),
             self.wake(storm, periods),
             self.visit(storm, periods),
         )
         .map(drop)
+    }
+
+    /// Also reports its waits from the peak on, by which of its nodes have changed since.
+    async fn write_hot(&self, writer: &Writer, ends: &[(Duration, Waits)], periods: &Periods) -> Result<()> {
+        let (bench, path) = (self.bench, format!("databases/{}", writer.database.name));
+        let look_before = async {
+            sleep(periods.peak().saturating_sub(LOOK_BEFORE_PEAK)).await;
+            writer.waits.take();
+            Ok(timeout(LOOK_BEFORE_PEAK, bench.cluster.admin.get(&path)).await)
+        };
+        let ((), before) = tokio::try_join!(writer.steady(bench, ends), look_before)?;
+        // A zone that is lost by hand may go early, with the gateway that was asked.
+        let Ok(Ok(before)) = before else { return Ok(()) };
+        let after = bench.cluster.admin.get(&path).await?;
+        let change = match ["compute", "page_server"].map(|role| before[role] != after[role]) {
+            [false, false] => return Ok(()),
+            [true, false] => "compute",
+            [false, true] => "page server",
+            [true, true] => "compute and page server",
+        };
+        let kind = format!("hot commit with a new {change}");
+        periods.waits(&bench.report, periods.peak(), &kind).add(&writer.waits);
+        Ok(())
     }
 
     /// How much of what the hot writers offer is committed in the time to come.

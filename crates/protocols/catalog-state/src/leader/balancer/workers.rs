@@ -73,6 +73,16 @@ impl Workers {
         ring.widths_from(NEIGHBOURS_MIN).map(move |width| ring.around(near, width))
     }
 
+    /// Whether a move leaves a compute and a page server in different zones, if they were.
+    pub(super) fn keeps_caches_apart(&self, from: &NodeName, to: &NodeName, beside: &[NodeName]) -> bool {
+        let zone = |name| self.nodes.get(name)?.info.zone.as_ref();
+        let mut of_other_role = beside.iter().filter(|other| self.role(other) != self.role(from));
+        zone(to).is_none()
+            || zone(to) == zone(from)
+            || self.role(from) == Some(Role::Log)
+            || of_other_role.all(|other| zone(other) != zone(to))
+    }
+
     /// A segment must stay on three machines, and in as many zones as it is.
     pub(super) fn may_replace(&self, from: &NodeName, to: &NodeName, beside: &[NodeName]) -> bool {
         if self.role(from) != Some(Role::Log) {
