@@ -14,4 +14,4 @@ An independent test of storage emptied a running compute's folder. Every large s
 
 Landlock's rule names the folder's inode, so a confined compute can't enter a folder that has replaced its own, even after it has started again in place.
 A rule on the folder above would open other nodes' files. Ending the process needs a supervisor, and an unconfined helper would be a process more for each compute.
-So such a compute keeps its spill files in memory, up to 256 MiB in all. Larger work gets `SQLITE_FULL` until it is restarted.
+So such a compute first kept its spill files in memory, up to 256 MiB in all. Certificates [needed a helper anyway](../../decisions/operations/confinement.md#a-folder-that-is-replaced), and it now makes those files.

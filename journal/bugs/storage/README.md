@@ -9,6 +9,7 @@
 - [A damaged block filled the store](bug-damaged-block-fills-the-store.md)
 - [A damaged ledger in a head stopped that database's uploads](bug-damaged-ledger-stops-its-uploads.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
+- [The first `VACUUM` read garbled free pages](bug-first-vacuum-reads-garbled-free-pages.md)
 - [A database that an old copy of the bucket lacks still takes commits](bug-headless-database-takes-commits.md)
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
@@ -24,11 +25,13 @@
 - [A node that missed a move uploaded to the old bucket](bug-node-that-misses-a-move-uploads-to-the-old-bucket.md)
 - [One bad read kept a large transaction from becoming a record](bug-one-bad-read-ends-an-unpacking.md)
 - [One damaged database took all of a page server's memory for records](bug-one-damaged-database-stops-its-neighbours.md)
+- [One hung request failed a transaction, or held up uploads](bug-one-hung-request-fails-a-transaction-or-holds-up-uploads.md)
 - [One update crashed every page server that was given its database](bug-one-update-crashes-every-page-server.md)
 - [An outline hid a garbled block from a commit](bug-outline-hides-a-garbled-block.md)
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
+- [A restore left a stale hot set](bug-restore-leaves-a-stale-hot-set.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [A restored branch gave back packs that it used](bug-restored-branch-gives-back-packs-that-it-uses.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)

@@ -41,3 +41,25 @@ A file system that is unmounted under a running node leaves a folder that the no
 
 The second invariant holds for the four rotations in the table, [on running gateways too](../../measurements/roles-and-confinement-tested.md). It doesn't for a folder that is replaced by a rename, or for a link further up the path. A rule that covered those would open the folder above, which may hold other roles' files. The node warns and keeps what it has, and the manual now says so.
 A folder that is a link opens everything beside its target. The manual didn't say that either.
+
+## A folder that is replaced
+
+A gateway whose folder of certificates was replaced served the old one until it expired. Keys to the store and a provider's token were stuck in the same way, and a compute had only memory for its sorts.
+
+| option | outcome |
+| --- | --- |
+| a rule on the folder above | It opens other roles' files, and a link further up would still defeat it |
+| end the process | It needs a supervisor, and would restart every gateway at once |
+| a helper that opens every such file, always | Then no rule would need those folders. But keys are read each second on the threads that commit, which would wait for another process |
+| a helper that is asked only when the node is refused | Chosen |
+
+Every confined node now has the helper that ran the `credential_process`. It is told its paths at its start, and a request is one byte that picks among them. It answers with an open file, whose rights are the helper's.
+
+**Invariants.** A node gets no file that its options don't name, and only for reading. In its own folder it gets only new files with no name. The helper runs the `credential_process` only for a role that was to have those keys. Each request has its own socket, so none waits for another, and no answer reaches a later program of the process.
+A restore, an erasure, a token and a budget don't touch it. After a start in place, the node has the same helper. If the helper is killed, the node is as it was without one, and its errors say to restart it.
+
+**Cost.** One idle process for each node. The spill files in memory are deleted.
+
+**Left.** Named files in a `--data-dir` that has been replaced stay closed until a restart.
+
+**Tests.** `it_serves_tls_with_a_given_certificate_and_follows_its_renewal`, `a_node_follows_its_keys_and_its_token_into_a_folder_that_has_replaced_theirs` and `a_compute_whose_folder_is_emptied_still_sorts_on_disk` each failed before the change.

@@ -59,7 +59,7 @@ enum Command {
     /// Create the credentials file of a cluster on real machines, or rotate its secrets
     Credentials(credentials::Options),
     #[command(name = tidewell_node::HELPER_COMMAND, hide = true)]
-    HelpWithKeys,
+    HelpNode,
     /// Run one node
     #[command(subcommand)]
     Node(Box<node::Role>),
@@ -106,7 +106,7 @@ fn run(command: Command) -> Result<()> {
         Command::Rebuild(manage) => block_on(manage.run(cli::rebuild::run)),
         Command::Check(options) => block_on(cli::check::run(options)),
         Command::Credentials(options) => credentials::run(options),
-        Command::HelpWithKeys => tidewell_node::help_with_keys(),
+        Command::HelpNode => tidewell_node::help(),
         Command::Node(role) => prepare_to_serve().and_then(|()| node::run(*role)),
     }
 }

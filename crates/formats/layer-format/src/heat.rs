@@ -157,11 +157,16 @@ mod tests {
         }
         let [rows, keys, unread] = [(table, 100), (index, 20), (idle, 5)].map(|it| worth(&heat, it.0, it.1));
         assert!(keys[BANDS - 1] > unread[0] && rows[Tree::band(0.45)] > unread[0]);
-        assert!(rows[BANDS - 1] < rows[0] && rows.is_sorted_by(|a, b| a >= b));
+        assert!(rows[BANDS - 1] < rows[0] / 2.0 && rows.is_sorted_by(|a, b| a >= b));
 
         // Three reads could have kept to the nearer third by chance.
-        (0..30).for_each(|_| heat.add_session(1.0, [(table, Tree::band(0.3), 1.0)].into_iter()));
-        let [rows, unread] = [(table, 100), (idle, 5)].map(|it| worth(&heat, it.0, it.1));
+        let mut after = |sessions| {
+            (0..sessions).for_each(|_| heat.add_session(1.0, [(table, Tree::band(0.3), 1.0)].into_iter()));
+            [(table, 100), (idle, 5)].map(|it| worth(&heat, it.0, it.1))
+        };
+        let [rows, _] = after(2);
+        assert!(rows[BANDS - 1] < rows[0] / 3.0, "{rows:?}");
+        let [rows, unread] = after(17);
         assert!(rows[BANDS - 1] < unread[0], "{rows:?} and {unread:?}");
     }
 

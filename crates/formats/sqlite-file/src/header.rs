@@ -13,6 +13,7 @@ pub const LAYOUT: Range<usize> = 16..20;
 const LOCK_OFFSET: usize = 1 << 30;
 const RESERVED_BYTES: usize = 20;
 const CHANGE_COUNTER: Range<usize> = 24..28;
+const FREE_PAGE_COUNT: Range<usize> = 36..40;
 const SCHEMA_COOKIE: Range<usize> = 40..44;
 const ENCODING: Range<usize> = 56..60;
 const USER_VERSION: Range<usize> = 60..64;
@@ -32,6 +33,10 @@ pub fn reserved_bytes(page: &[u8]) -> u8 {
 
 pub fn is_utf8(page: &[u8]) -> bool {
     page[ENCODING] == 1u32.to_be_bytes()
+}
+
+pub fn has_free_pages(page: &[u8]) -> bool {
+    page[FREE_PAGE_COUNT] != [0; 4]
 }
 
 /// The page that SQLite never uses.

@@ -1,7 +1,9 @@
 //! The limits on users' SQL.
 
+use std::fs::File;
+use std::io;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +21,8 @@ const THREADS_MIN: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 pub struct Config {
     /// An existing folder for what outgrows memory. The files have no names, so a crash leaves none behind.
     pub spill_dir: PathBuf,
+    /// Makes such a file there.
+    pub make_file: fn(&Path) -> io::Result<File>,
     /// What one journal or temporary file holds in memory before it moves to `spill_dir`. A transaction's own
     /// pages may take eight times as much.
     pub spill_from_bytes: usize,
@@ -67,6 +71,7 @@ impl Config {
     pub fn new(spill_dir: impl Into<PathBuf>) -> Self {
         Self {
             spill_dir: spill_dir.into(),
+            make_file: |folder| tempfile::tempfile_in(folder),
             spill_from_bytes: 16 * MIB as usize,
             spill_bytes_max: 16 * GIB,
             spill_reserve_bytes: 2 * GIB,

@@ -4,7 +4,6 @@
 //! budget, makes it share its thread, and lets it wait for a future. Nothing here knows SQLite.
 
 mod allowance;
-mod blocks;
 mod budget;
 mod config;
 pub mod fiber;

@@ -5,15 +5,17 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use tidewell_core::fingerprint;
 
-use crate::blocks::{BLOCK_BYTES, Blocks};
 use crate::budget::Budget;
 
+const BLOCK_BYTES: usize = 4096;
+
 pub struct SpillFile {
-    blocks: Blocks,
+    file: std::fs::File,
     /// By block number. Blocks are written whole, and one that isn't here is zeros.
     checksums: BTreeMap<u32, u32>,
     budget: Arc<Budget>,
@@ -44,7 +46,7 @@ fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u32, usize, Range
 impl SpillFile {
     pub fn new(budget: &Arc<Budget>) -> io::Result<Self> {
         Ok(Self {
-            blocks: Blocks::new(&budget.config.spill_dir)?,
+            file: (budget.config.make_file)(&budget.config.spill_dir)?,
             checksums: BTreeMap::new(),
             budget: budget.clone(),
             counted_bytes: 0,
@@ -57,7 +59,7 @@ impl SpillFile {
                 bytes.fill(0);
                 continue;
             };
-            self.blocks.read(block, bytes)?;
+            self.file.read_exact_at(bytes, u64::from(block) * BLOCK_BYTES as u64)?;
             if fingerprint(bytes) != expected {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the disk gave back other bytes"));
             }
@@ -66,7 +68,7 @@ impl SpillFile {
     }
 
     fn write_blocks(&mut self, first: u32, bytes: &[u8]) -> io::Result<()> {
-        self.blocks.write(first, bytes)?;
+        self.file.write_all_at(bytes, u64::from(first) * BLOCK_BYTES as u64)?;
         self.checksums.extend((first..).zip(bytes.chunks(BLOCK_BYTES).map(fingerprint)));
         Ok(())
     }
@@ -110,9 +112,9 @@ impl SpillFile {
 
     /// What is left of the last block keeps its bytes.
     pub fn truncate(&mut self, length: u64) -> io::Result<()> {
-        let count = length.div_ceil(BLOCK_BYTES as u64) as u32;
-        self.checksums.split_off(&count);
-        self.blocks.truncate(count)
+        let blocks = length.div_ceil(BLOCK_BYTES as u64);
+        self.checksums.split_off(&(blocks as u32));
+        self.file.set_len(blocks * BLOCK_BYTES as u64)
     }
 }
 
@@ -136,7 +138,7 @@ mod tests {
         let mut spill = SpillFile::new(&budget).unwrap();
         spill.write(0, &new, 0).unwrap();
         spill.read(0, &mut [0]).unwrap();
-        spill.blocks.write(0, &old).unwrap();
+        spill.file.write_all_at(&old, 0).unwrap();
         assert!(spill.read(0, &mut [0]).is_err_and(|error| is_damage(&error)));
     }
 }

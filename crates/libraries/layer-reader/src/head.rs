@@ -179,8 +179,8 @@ pub struct Head {
     pub shelf: Shelf,
     pub root: Arc<Root>,
     pub reference: HeadRef,
-    /// Its checkpoint left stacks too deep for a database at rest. Only the head's maker knows.
-    pub is_deep: bool,
+    /// Its checkpoint left stacks too deep for a database at rest, or a stale hot set. Only the head's maker knows.
+    pub is_rough: bool,
 }
 
 impl Head {
@@ -200,7 +200,7 @@ impl Head {
             return Err(other());
         }
         let shelf = Shelf { store: store.clone(), database, page_size: root.page_size };
-        Ok(Self { shelf, root, reference: reference.clone(), is_deep: false })
+        Ok(Self { shelf, root, reference: reference.clone(), is_rough: false })
     }
 
     pub fn reference(&self) -> &HeadRef {
@@ -224,7 +224,7 @@ impl Head {
     }
 
     pub fn is_settled(&self) -> bool {
-        !self.is_deep
+        !self.is_rough
             && !self.root.epoch.has_pointers()
             && self.root.epoch.extents().all(|extent| extent.object == self.root.id)
     }

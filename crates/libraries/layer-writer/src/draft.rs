@@ -252,11 +252,12 @@ impl Draft {
         let Point { position, page_count, .. } = self.epoch.end();
         let stored_bytes = self.ledger.needed_bytes() + object.length + u64::from(ledger_length);
         let due = self.ledger.due(postponed.or(self.ledger.expiries(retention)), Timestamp(0), retention);
+        let is_stale = self.hot_set.as_ref().is_some_and(|it| it.position != self.epoch.start.position);
         let (signposts, hot_set) = (self.signposts, self.hot_set.map(Box::new));
         let reference =
             HeadRef { object, position, floor, page_count, stored_bytes, due, signposts, hot_set };
-        let is_deep = self.closed_an_epoch && self.snapshot.table.deeper_than(BLOCKS_AT_REST);
-        let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_deep };
+        let is_rough = self.closed_an_epoch && (is_stale || self.snapshot.table.deeper_than(BLOCKS_AT_REST));
+        let mut head = Head { shelf: self.shelf, root: root.clone(), reference, is_rough };
         if !head.is_settled() {
             head.reference.due = Some(HeadRef::DUE_AT_ONCE);
         }

@@ -8,8 +8,9 @@ use anyhow::Context;
 use tidewell_confinement::{Needs, limit_calls, limit_files};
 use tidewell_wire::fleet::Role;
 
+use crate::helper::Errands;
 use crate::metrics::Metrics;
-use crate::{NodeArgs, disk, key_process};
+use crate::{NodeArgs, disk};
 
 /// Tells a process that has started again in place which limits it has inherited. The kernel stacks only a few.
 const INHERITED: &str = "TIDEWELL_CONFINED";
@@ -36,30 +37,34 @@ pub(crate) fn bequest() -> Option<(&'static str, String)> {
 }
 
 /// `reads` are the files that the role's own options name.
-pub fn confine(args: &NodeArgs, role: Role, reads: Vec<PathBuf>) -> anyhow::Result<()> {
+pub fn confine(args: &NodeArgs, role: Role, mut reads: Vec<PathBuf>) -> anyhow::Result<()> {
+    let token = args.store.store_keys.token_file_variable().and_then(env::var_os);
+    reads.extend(token.map(PathBuf::from).into_iter().chain([args.credentials.clone()]));
+    let runs_a_process = args.store.runs_a_process_for(role);
+    let errands = Errands { runs_a_process, own_folder: args.data_dir.clone(), files: reads };
     let limits = match Limits::inherited() {
         Some(limits) => limits,
         None if args.unconfined => Limits::default(),
-        None => set_limits(args, role, reads)?,
+        None => set_limits(args, &errands)?,
     };
-    if args.store.runs_a_process_for(role) && !args.unconfined {
-        key_process::use_helper()?;
+    if !args.unconfined {
+        errands.use_helper();
     }
     IN_FORCE.get_or_init(|| limits);
     Ok(())
 }
 
-fn set_limits(args: &NodeArgs, role: Role, mut reads: Vec<PathBuf>) -> anyhow::Result<Limits> {
+fn set_limits(args: &NodeArgs, errands: &Errands) -> anyhow::Result<Limits> {
     disk::make_folder(&args.data_dir)
         .with_context(|| format!("can't use the data folder {}", args.data_dir.display()))?;
-    if args.store.runs_a_process_for(role) {
-        key_process::start_helper()?;
-    }
+    errands.start_helper()?;
     let named_by =
         |variable| env::var_os(variable).into_iter().flat_map(|it| Vec::from_iter(env::split_paths(&it)));
-    let variables =
-        ["SSL_CERT_FILE", "SSL_CERT_DIR"].into_iter().chain(args.store.store_keys.token_file_variable());
-    reads.extend(variables.flat_map(named_by).chain([args.credentials.clone()]));
+    let reads = ["SSL_CERT_FILE", "SSL_CERT_DIR"]
+        .into_iter()
+        .flat_map(named_by)
+        .chain(errands.files.clone())
+        .collect();
     let ports = [args.listen].into_iter().chain(args.metrics_listen).map(|address| address.port()).collect();
     let needs = Needs { own_folder: args.data_dir.clone(), reads, ports };
     // Nothing says what a preloaded library needs.

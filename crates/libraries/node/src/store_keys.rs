@@ -14,8 +14,7 @@ use reqsign_aws_core::{
     IMDSv2CredentialProvider, ProcessCredentialProvider,
 };
 use reqsign_command_execute_tokio::TokioCommandExecute;
-use reqsign_core::{Context, OsEnv, ProvideCredential};
-use reqsign_file_read_tokio::TokioFileRead;
+use reqsign_core::{Context, FileRead, OsEnv, ProvideCredential};
 use reqsign_http_send_reqwest::ReqwestHttpSend;
 use tidewell_core::Timestamp;
 use tidewell_store_client::{KeyProvider, Keys};
@@ -54,6 +53,17 @@ pub(crate) struct Provided {
     expiry: Option<SystemTime>,
 }
 
+#[derive(Debug)]
+struct NamedFiles;
+
+impl FileRead for NamedFiles {
+    async fn file_read(&self, path: &str) -> reqsign_core::Result<Vec<u8>> {
+        let failure =
+            |error| reqsign_core::Error::unexpected(format!("can't read {path}")).with_source(error);
+        crate::read_named_file(path.as_ref()).map_err(failure)
+    }
+}
+
 impl KeySource {
     /// The variable that names a file which this provider reads at each renewal.
     pub(crate) fn token_file_variable(self) -> Option<&'static str> {
@@ -69,7 +79,7 @@ impl KeySource {
             reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_TIME);
         let context = &Context::new()
             .with_env(OsEnv)
-            .with_file_read(TokioFileRead)
+            .with_file_read(NamedFiles)
             .with_http_send(ReqwestHttpSend::new(http.no_proxy().build()?))
             .with_command_execute(TokioCommandExecute.with_timeout(PROCESS_TIME));
         let (found, lack) = match self {
@@ -127,7 +137,7 @@ impl KeySource {
     async fn renew(self, region: &str, latest: &watch::Sender<Option<Result<Arc<Keys>, String>>>) {
         let mut retry_after = PAUSE_MIN;
         loop {
-            let fetched = match crate::key_process::ask_helper().await {
+            let fetched = match crate::helper::ask_for_keys().await {
                 Some(fetched) => fetched,
                 None => self.fetch(region).await,
             };

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 use crate::Error;
 
@@ -114,6 +114,8 @@ pub(crate) struct Payload {
     pub sent: Arc<AtomicU64>,
     /// How far any attempt has come.
     pub furthest: Arc<AtomicU64>,
+    /// Calls for a second copy beside the first.
+    pub overdue: Notify,
 }
 
 impl Payload {

@@ -183,15 +183,20 @@ impl Client {
             true => self.pace.uploads.begin_in_turn(key, &payload).await,
             false => self.pace.uploads.begin(key, &payload),
         };
-        let answer =
-            self.call(Access::Write, name, key, |patience| attempt(payload.clone(), patience)).await?;
+        let send = || self.call(Access::Write, name, key, |patience| attempt(payload.clone(), patience));
+        let answer = tokio::select! {
+            biased;
+            answer = send() => answer?,
+            Ok(answer) = payload.overdue.notified().then(|()| Box::pin(send())) => answer,
+        };
         under_way.succeed();
         self.counters().bytes_written.fetch_add(payload.length(), Relaxed);
         Ok(answer)
     }
 
     /// Returns once the uploads under a prefix have not got on for this long, nor for as long as the slowest store
-    /// would need for all uploads under way. A quiet store gets one more upload under the prefix, before it is blamed.
+    /// would need for all uploads under way. Halfway there, each gets a second copy, since one request may hang by itself.
+    /// A quiet store gets one more upload under the prefix, before it is blamed.
     pub async fn until_uploads_stall(&self, prefix: &str, time: Duration) -> Stall {
         match self.pace.uploads.until_stalled(prefix, time).await {
             Stall::OfTheStore if !self.takes_an_upload(&format!("{prefix}trial")).await => Stall::OfTheStore,

@@ -1,5 +1,6 @@
 //! Does a database's chores, one at a time: uploads, head swaps and deletions. Only a large checkpoint has company:
-//! records go up beside it, so that the log is trimmed meanwhile. An upload that waits for reads gives way to them.
+//! records go up beside it, so that the log is trimmed meanwhile. An upload that waits for reads gives way to them, and
+//! a sweep that waits for its listing gives way to any chore.
 //!
 //! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
@@ -19,12 +20,13 @@ use tidewell_layer_writer::{
 use tidewell_wire::catalog::{Applied, Command, Premises};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::failure::{RETRY_PAUSE, chore_error};
 use crate::schedule::{self, Chore, Standing};
 use crate::station::{Event, Station, Terms};
 
-/// How long an upload's reads may keep records waiting.
+/// How long a chore's reads may keep records waiting.
 const READS_TIME_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSES_MAX: u32 = 6;
 /// A checkpoint may upload a great deal before it meets damage again, so its pause doubles, up to this.
@@ -38,12 +40,20 @@ pub struct Keeper<'a> {
     generation: Generation,
     /// Earlier wakes have covered the commits up to here.
     covered: Position,
+    /// A sweep's listing, which goes on while other chores are done.
+    listing: tokio::sync::Mutex<Option<AbortOnDropHandle<Result<Listing, Error>>>>,
 }
 
 impl<'a> Keeper<'a> {
     pub fn new(station: &'a Station, timeline: &'a Timeline) -> Self {
         let covered = timeline.head().filter(Head::is_settled).map(|head| head.reference.position);
-        Self { station, timeline, generation: station.row().generation, covered: covered.unwrap_or_default() }
+        Self {
+            station,
+            timeline,
+            generation: station.row().generation,
+            covered: covered.unwrap_or_default(),
+            listing: None.into(),
+        }
     }
 
     fn standing(&self, row: &Row) -> Standing {
@@ -385,6 +395,41 @@ impl<'a> Keeper<'a> {
         Ok(())
     }
 
+    /// Deletes garbage, and gives the database's keys with a turn at the store. A listing that is slow keeps neither
+    /// the turn nor the keeper: this gives `None` once another chore is due, and the next call joins the same listing.
+    async fn list(&self, row: &Row) -> anyhow::Result<Option<(Listing, impl Sized)>> {
+        let (station, mut slot) = (self.station, self.listing.lock().await);
+        if slot.is_none() {
+            let (turn, store, id) = (station.turn().await, station.terms().store.clone(), row.id);
+            let mut task =
+                AbortOnDropHandle::new(tokio::spawn(async move { Listing::take(&store, id).await }));
+            self.delete_garbage(&self.pins_to_delete_by().await?).await?;
+            match tokio::time::timeout(READS_TIME_MAX, &mut task).await {
+                Ok(listing) => return Ok(Some((listing??, turn))),
+                Err(_) => *slot = Some(task),
+            }
+        }
+        let listing = tokio::select! {
+            biased;
+            listing = slot.as_mut().expect("one has begun") => listing,
+            () = self.until_another_chore_is_due() => return Ok(None),
+        };
+        *slot = None;
+        Ok(Some((listing??, station.turn().await)))
+    }
+
+    async fn until_another_chore_is_due(&self) {
+        loop {
+            let (demands, now) = (self.station.demands(), Timestamp::now());
+            if schedule::next_chore(&self.station.row(), &self.timeline.backlog(), &demands, now)
+                != Chore::Tidy
+            {
+                return;
+            }
+            self.station.news(demands.next_look(now)).await;
+        }
+    }
+
     async fn tidy(&self, row: &Row) -> anyhow::Result<()> {
         let Self { station, timeline, .. } = *self;
         if let Some(head) = timeline.head().filter(|head| wants_survey(head) && timeline.backlog().settled) {
@@ -397,11 +442,9 @@ impl<'a> Keeper<'a> {
                 () = station.news(None) => return Ok(()),
             }
         }
-        let turn = station.turn().await;
-        let (listing, deleted) = tokio::join!(Listing::take(station.terms().store, row.id), async {
-            self.delete_garbage(&self.pins_to_delete_by().await?).await
-        });
-        let (listing, (), pins) = (listing?, deleted?, self.pins_to_delete_by().await?);
+        let was_overtaken = self.listing.lock().await.is_some();
+        let Some((listing, turn)) = self.list(row).await? else { return Ok(()) };
+        let pins = self.pins_to_delete_by().await?;
         // With no head, the catalog leaves it to this to drop the pins of abandoned uploads.
         let (uploads, lasting): (Vec<_>, _) = schedule::pin_ids(&pins)
             .into_iter()
@@ -415,6 +458,12 @@ impl<'a> Keeper<'a> {
         let generations = schedule::first_deletable(&pins, self.generation)..before;
         let strays = listing.sweep(timeline.head().as_ref(), generations, &pin_ids, Timestamp::now()).await?;
         station.report(Event::Deleted(strays));
+        if was_overtaken {
+            // The listing may lack strays that other chores have left since.
+            let again = Timestamp(Timestamp::now().0 + station.terms().grace_ms);
+            station.amend(|demands| demands.sweep_at = Some(again));
+            return Ok(());
+        }
         station.amend(|demands| demands.sweep_at = None);
         drop(turn);
         self.delete_strays().await?;

@@ -14,7 +14,7 @@ use crate::profile::{self, Profile, Rate, draw_s3_latency};
 
 /// Timers tick once a millisecond, so a much shorter wait would overshoot by more than its length.
 const WAIT_MIN: Duration = Duration::from_micros(500);
-const LATENCY_MS_MAX: u64 = 3_600_000;
+pub(crate) const LATENCY_MS_MAX: u64 = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +36,8 @@ pub struct Faults {
     pub writes_per_s: Option<u64>,
     /// A call that gets 501, such as `CopyObject`.
     pub lacks: Option<String>,
+    /// A call, or a part of a key. Such requests fail only after an hour.
+    pub hangs: Option<String>,
     /// A listing that starts after a key without its prefix is empty.
     pub lists_as_seaweedfs: bool,
     /// A listing's pages are no longer than this.
@@ -57,6 +59,7 @@ impl Default for Faults {
             reads_per_s: None,
             writes_per_s: None,
             lacks: None,
+            hangs: None,
             lists_as_seaweedfs: false,
             listed_keys_max: None,
         }
@@ -183,6 +186,10 @@ impl Injector {
 
     pub fn lacks(&self, call: &str) -> bool {
         self.faults.borrow().lacks.as_deref() == Some(call)
+    }
+
+    pub fn hangs(&self, call: &str, key: &str) -> bool {
+        self.faults.borrow().hangs.as_deref().is_some_and(|it| it == call || key.contains(it))
     }
 
     /// Whether a request is within the limit on its direction's rate.

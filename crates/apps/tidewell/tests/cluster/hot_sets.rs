@@ -109,10 +109,14 @@ async fn a_returning_user_needs_no_group_whatever_has_happened_to_the_database()
     assert!(hot_set(&cluster, "past").await.is_null(), "it names pages from after its position");
     assert_eq!(first_page(&api.database("past"), 100).await, vec![json!("new"); TABLES]);
     // At first it then has copies of pages that aren't its own.
+    cluster.store().set_faults(json!({"put_bytes_per_s": 0})).await;
     api.post("databases/app/restore", json!({"position": before})).await;
     assert_eq!(first_page(&database, 100).await, vec![json!("new"); TABLES]);
-    // An open bug: a session straight after a restore doesn't always renew the hot set. The next one must.
-    bytes_for(&cluster, "app", first_page(&database, 100)).await;
+    // The wake ends while the restore's checkpoint is on its way.
+    tokio::join!(api.suspend("app"), async {
+        eventually("it sleeps", async || api.show("app").await["compute"].is_null()).await;
+        cluster.store().set_faults(json!({"put_bytes_per_s": null})).await;
+    });
     assert_remembered(&cluster, "app", 100, "new").await;
 }
 

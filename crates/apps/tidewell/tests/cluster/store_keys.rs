@@ -99,6 +99,12 @@ impl Mock {
             .env("AWS_CONFIG_FILE", file("config"))
     }
 
+    async fn until_signed_by(&self, key: &str) {
+        self.state.lock().unwrap().signatures.clear();
+        let is_signed = async || self.state.lock().unwrap().signatures.iter().any(|it| it.contains(key));
+        eventually("a request is signed with that key", is_signed).await;
+    }
+
     /// `tidewell check`, with a credentials file whose keys to the store are wrong.
     fn check(&self, cluster: &Cluster, options: &[&str]) -> Command {
         let mut command = Command::new(TIDEWELL);
@@ -154,18 +160,41 @@ async fn a_node_renews_its_keys_and_keeps_the_last_while_the_provider_fails() {
     ]);
     node.args(["--catalog", mock.url.trim_start_matches("http://")]);
     let mut node = node.args(["--store-keys=instance-role", "--store-url", &mock.url]).spawn().unwrap();
-    let until_signed_by = async |key: &str| {
-        mock.state.lock().unwrap().signatures.clear();
-        let is_signed = async || mock.state.lock().unwrap().signatures.iter().any(|it| it.contains(key));
-        eventually("a request is signed with that key", is_signed).await;
-    };
-    until_signed_by("=first/").await;
+    mock.until_signed_by("=first/").await;
     mock.state.lock().unwrap().keys = None;
     eventually("the node asks again", async || mock.state.lock().unwrap().refusals >= 2).await;
-    until_signed_by("=first/").await;
+    mock.until_signed_by("=first/").await;
     mock.state.lock().unwrap().keys = Some(["second".into(), "secret".into()]);
-    until_signed_by("=second/").await;
+    mock.until_signed_by("=second/").await;
     node.kill().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_follows_its_keys_and_its_token_into_a_folder_that_has_replaced_theirs() {
+    for source in ["--store-keys=file", "--store-keys=container"] {
+        let (mock, data) = (Mock::start("first".into(), "secret".into()).await, tempfile::tempdir().unwrap());
+        let (folder, mut node) = (mock.folder.path(), Command::new(TIDEWELL));
+        let mut keys: Value =
+            serde_json::from_slice(&std::fs::read(folder.join("other.json")).unwrap()).unwrap();
+        let mut write_keys = |id: &str| {
+            (keys["store_access_key"], keys["store_session_token"]) = (id.into(), "session".into());
+            std::fs::write(folder.join("other.json"), keys.to_string()).unwrap();
+        };
+        write_keys("first");
+        mock.provide_for(&mut node).stderr(std::process::Stdio::null());
+        node.args(["node", "catalog", "--name=c", "--listen=127.0.0.1:0", "--store-bucket=tidewell", source]);
+        node.args(["--catalog", mock.url.trim_start_matches("http://"), "--store-url", &mock.url]);
+        node.arg("--data-dir").arg(data.path()).arg("--credentials").arg(folder.join("other.json"));
+        let _node = node.spawn().unwrap();
+        mock.until_signed_by("=first/").await;
+        let old = tempfile::tempdir().unwrap();
+        std::fs::rename(folder, old.path()).unwrap();
+        std::fs::create_dir(folder).unwrap();
+        std::fs::write(folder.join("token"), "identity").unwrap();
+        write_keys("second");
+        mock.state.lock().unwrap().keys = Some(["second".into(), "secret".into()]);
+        mock.until_signed_by("=second/").await;
+    }
 }
 
 /// These keys never expire, so no timer renews them while the test runs.

@@ -20,6 +20,7 @@ const ROWS_A_BATCH: u64 = 40;
 const FIRST_BATCHES: u64 = 300;
 const KEY_BYTES: usize = 800;
 const COMMITS_A_ROUND: usize = 8;
+const ROUNDS_A_MISHAP: usize = 4;
 const ROUNDS_MAX: usize = 40;
 
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +48,7 @@ pub(super) async fn outgrow_memory(lab: &Lab, rng: &mut Rng) -> Option<()> {
         [Mishap::Damage, Mishap::FullDisk, Mishap::StalledDisk, Mishap::Restore, Mishap::TakeOver];
     rng.shuffle(&mut mishaps);
     for mishap in mishaps {
-        let compute = writer.settle_on_disk().await?;
+        let Some(compute) = writer.settle_on_disk().await else { break };
         let record = &lab.session.record;
         record.note(format!("{mishap:?} beside the disk cache of {}", lab.nodes[compute].name));
         record.add(record.now(), 0, What::DiskCacheInUse { mishap: format!("{mishap:?}") });
@@ -58,8 +59,9 @@ pub(super) async fn outgrow_memory(lab: &Lab, rng: &mut Rng) -> Option<()> {
             Mishap::Restore => writer.write_and_undo().await?,
             Mishap::TakeOver => lab.pause(compute),
         }
-        writer.round().await;
-        writer.round().await;
+        for _ in 0..ROUNDS_A_MISHAP {
+            writer.round().await;
+        }
         lab.heal().await;
         writer.round().await;
     }

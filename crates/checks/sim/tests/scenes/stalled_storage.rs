@@ -104,21 +104,19 @@ fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on
         async |scene| {
             let (lab, api) = (&scene.lab, api(&scene.lab, 0));
             let mut by_compute = HashMap::new();
-            let (hung, other, compute) = loop {
+            let (name, other, compute) = loop {
                 let name = format!("shop-{}", by_compute.len());
                 let database = api.create(&name).await;
                 database.run("CREATE TABLE t (x)").await;
                 let compute = api.compute_of(&name).await;
                 if let Some(other) = by_compute.remove(&compute) {
-                    break (database, other, lab.named(&compute).unwrap());
+                    break (name, other, lab.named(&compute).unwrap());
                 }
                 by_compute.insert(compute, database);
             };
-            // A request keeps the latency that it began with.
-            lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
+            let (hung, id) = (api.database(&name), api.show(&name).await["id"].take());
+            lab.store_faults(json!({"hangs": id, "latency_ms": [0, 10], "error_rate": 0.0})).await;
             let neighbour = async {
-                sleep_ms(1000).await;
-                lab.store_faults(json!({"latency_ms": [0, 10]})).await;
                 loop {
                     sleep_ms(5000).await;
                     other.run(LARGE).await;
@@ -134,6 +132,7 @@ fn a_large_commit_whose_upload_hangs_is_refused_in_time_while_a_neighbours_go_on
             assert!(refusal.message.contains("uploads are stuck"), "{refusal:?}");
             assert!(began.elapsed() < Duration::from_secs(25), "{:?}", began.elapsed());
             assert!(lab.metric(compute, "tidewell_compute_large_commits_total").await >= Some(3.0));
+            lab.store_faults(json!({"hangs": null})).await;
             hung.run("INSERT INTO t VALUES (2)").await;
             assert_eq!(hung.value("SELECT count(*) FROM t").await, 2);
         },
@@ -150,10 +149,64 @@ fn a_large_commit_gets_a_second_try_after_one_hung_upload_to_a_quiet_store() {
             // A request keeps the latency that it began with.
             lab.store_faults(json!({"latency_ms": [3_600_000, 3_600_000], "error_rate": 0.0})).await;
             tokio::join!(shop.run("INSERT INTO t VALUES (randomblob(2500000))"), async {
-                sleep_ms(1000).await;
+                // The upload's second copy hangs too.
+                sleep_ms(15_000).await;
                 lab.store_faults(json!({"latency_ms": [0, 10]})).await;
             });
             assert_eq!(shop.value("SELECT count(*) FROM t").await, 1);
+        },
+    );
+}
+
+#[test]
+fn a_large_transaction_of_several_requests_outlasts_one_hung_upload() {
+    play_without_detours(
+        &["log=--log-disk-limit-mb=16", "compute=--idle-timeout-ms=600000"],
+        async |scene| {
+            let (lab, shop) = (&scene.lab, api(&scene.lab, 0).create("shop").await);
+            shop.run("CREATE TABLE t (x)").await;
+            let mut stream = shop.stream();
+            stream.rows("BEGIN IMMEDIATE").await;
+            stream.rows("INSERT INTO t VALUES (randomblob(2500000))").await;
+            lab.store_faults(json!({"hangs": "PutObject", "error_rate": 0.0})).await;
+            tokio::join!(stream.rows("COMMIT"), async {
+                sleep_ms(1000).await;
+                lab.store_faults(json!({"hangs": null})).await;
+            });
+            assert_eq!(shop.value("SELECT length(hex(x)) FROM t").await, 5_000_000);
+        },
+    );
+}
+
+#[test]
+fn records_go_up_while_a_sweeps_listing_hangs() {
+    play_without_detours(
+        &[
+            "log=--log-disk-limit-mb=16",
+            "compute=--idle-timeout-ms=600000",
+            "page=--upload-age-ms=1000",
+            "page=--grace-ms=3000",
+        ],
+        async |scene| {
+            let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+            let shop = api.create("shop").await;
+            shop.run("CREATE TABLE t (x)").await;
+            let prefix = format!("db/{}", api.show("shop").await["id"].as_str().unwrap());
+            let uploads = async || keys(lab, &prefix).await.iter().any(|it| it.as_ref().contains("/large/"));
+            // A large transaction's uploads are swept once it has its checkpoint.
+            shop.run("INSERT INTO t VALUES (randomblob(2500000))").await;
+            assert!(uploads().await);
+            lab.store_faults(json!({"hangs": "ListObjectsV2", "error_rate": 0.0})).await;
+            for round in 0..3 {
+                sleep_ms(5000).await;
+                let position = shop.run("INSERT INTO t VALUES (1)").await;
+                sleep_ms(5000).await;
+                assert_eq!(api.show("shop").await["uploaded_position"], position, "in round {round}");
+            }
+            lab.store_faults(json!({"hangs": null})).await;
+            assert!(uploads().await, "the sweep's listing hasn't hung");
+            sleep_ms(30_000).await;
+            eventually("they are swept", async || !uploads().await).await;
         },
     );
 }

@@ -112,7 +112,7 @@ pub trait WriteLock: Send {
         false
     }
 
-    /// Whether a `VACUUM` should [build on no stored page](Commit::is_whole).
+    /// Whether a `VACUUM` should [build on no stored page](Commit::is_whole), even if none is free.
     fn prefers_whole_commit(&self) -> bool {
         false
     }

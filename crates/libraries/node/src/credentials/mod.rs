@@ -79,6 +79,6 @@ impl Credentials {
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(serde_json::Value) -> anyhow::Result<T>) -> anyhow::Result<T> {
-    let read = || parse(serde_json::from_slice(&std::fs::read(path)?)?);
+    let read = || parse(serde_json::from_slice(&crate::read_named_file(path)?)?);
     read().with_context(|| format!("can't read the credentials in {}", path.display()))
 }

@@ -151,7 +151,12 @@ impl Uploads {
                 }
                 bytes = state.bytes().max(bytes);
                 let is_hang = state.successes == successes;
-                if moved_at.elapsed() >= time_for(if is_hang { bytes.min(ROOM_BYTES) } else { bytes }) {
+                let time = time_for(if is_hang { bytes.min(ROOM_BYTES) } else { bytes });
+                if moved_at.elapsed() >= time / 2 {
+                    let payloads = seen.iter().flat_map(|(number, ..)| &state.uploads[number].1);
+                    payloads.for_each(|payload| payload.overdue.notify_one());
+                }
+                if moved_at.elapsed() >= time {
                     state.hangs += u64::from(is_hang);
                     return if is_hang { Stall::OfTheStore } else { Stall::OfTheseAlone };
                 }

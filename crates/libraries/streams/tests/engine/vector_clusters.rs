@@ -108,6 +108,18 @@ async fn rows_that_form_no_clusters_get_none() {
     assert!(stream.ok(DEFINITION).await.contains("'tidewell=1 "));
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the search has read most of the index")]
+async fn an_index_that_grows_from_empty_gets_clusters() {
+    let (db, mut topics) = (TestDb::new(&format!("{TABLE}; {INDEX}")).await, Topics::new(300, 1));
+    let mut stream = db.stream();
+    topics.fill(&mut stream, 1).await;
+    let all_pages: usize = stream.ok("SELECT count(*) FROM dbstat WHERE name = 'i'").await.parse().unwrap();
+    let search = format!("SELECT * FROM vector_top_k('i', x'{}', 1)", topics.draw());
+    let pages = cold(&db, true, &execute(&search)).await.1;
+    assert!(2 * pages < all_pages, "the search has read most of the index: {pages} of {all_pages}");
+}
+
 #[tokio::test]
 async fn an_index_stays_dense_as_its_rows_go() {
     let mut stream = TestDb::new(&format!("{TABLE}; {INDEX}")).await.stream();

@@ -28,6 +28,7 @@ impl Commons {
         let engine = Config {
             process_memory_bytes_max: options.sql_memory_mb << 20,
             prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
+            make_file: tidewell_node::nameless_file,
             ..Config::new(&node.args.data_dir)
         };
         let threads = node.args.thread_count()?;

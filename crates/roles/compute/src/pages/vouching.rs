@@ -28,7 +28,13 @@ impl Pages {
         }
         if need == Need::Answer || claim.row().may_lack_an_object() {
             let asked = self.versions().trust.ask();
-            Box::pin(self.require_leave()).await?;
+            match Box::pin(self.require_leave()).await {
+                // The row has yet to note the loss.
+                Err(ComputeError::Damaged(_)) if is_whole => {
+                    return Box::pin(server::ask(paging, claim, &VouchForHeads(database))).await;
+                }
+                answer => answer?,
+            }
             self.versions().trust.answered(asked);
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -34,10 +34,12 @@ impl ResolvesServerCert for Present {
 impl Files {
     /// Also gives the Unix time at which the certificate expires.
     fn read(&self) -> anyhow::Result<(Arc<CertifiedKey>, i64)> {
-        let chain = CertificateDer::pem_file_iter(&self.chain)
-            .and_then(Iterator::collect)
+        let read = |path| tidewell_node::read_named_file(path).map_err(pem::Error::Io);
+        let chain = read(&self.chain)
+            .and_then(|pem| CertificateDer::pem_slice_iter(&pem).collect())
             .with_context(|| format!("can't read certificates from {}", self.chain.display()))?;
-        let key = PrivateKeyDer::from_pem_file(&self.key)
+        let key = read(&self.key)
+            .and_then(|pem| PrivateKeyDer::from_pem_slice(&pem))
             .with_context(|| format!("can't read a private key from {}", self.key.display()))?;
         let certified = CertifiedKey::from_der(chain, key, &default_provider())
             .context("can't use the TLS certificate with that key")?;

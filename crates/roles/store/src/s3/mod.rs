@@ -7,6 +7,7 @@ mod bucket;
 
 use std::fmt::Write as _;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use data_encoding::{BASE64, HEXLOWER};
@@ -17,7 +18,7 @@ use percent_encoding::percent_decode_str;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 
-use crate::faults::{Direction, Fate, wait_until};
+use crate::faults::{Direction, Fate, LATENCY_MS_MAX, wait_until};
 use crate::http::{Connection, Request};
 use crate::objects::{Change, Condition, Content, Object, Outcome};
 use crate::server::Store;
@@ -109,6 +110,10 @@ impl<'a> Call<'a> {
             .inc_by((request.method == "HEAD" || request.header("range") == Some("bytes=0-0")).into());
         if store.injector.lacks(call.name(request)) {
             return Err(Refusal(501, "NotImplemented").into());
+        }
+        if store.injector.hangs(call.name(request), key) {
+            self.due += Duration::from_millis(LATENCY_MS_MAX);
+            return Err(INJECTED.into());
         }
         let is_read = matches!(call, Kind::Get | Kind::List);
         if !store.injector.admits(if is_read { Direction::Get } else { Direction::Put }) {

@@ -34,7 +34,9 @@ async fn it_serves_tls_with_a_given_certificate_and_follows_its_renewal() {
     let (api, node) = (cluster.api(), cluster.node("gateway-2"));
     api.create("shop").await;
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-    let (cert, key) = (cluster.dir().join("cert.pem"), cluster.dir().join("key.pem"));
+    let folder = cluster.dir().join("tls");
+    std::fs::create_dir(&folder).unwrap();
+    let (cert, key) = (folder.join("cert.pem"), folder.join("key.pem"));
     std::fs::write(&cert, identity.cert.pem()).unwrap();
     std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
     cluster.kill(&node.name).await;
@@ -57,17 +59,24 @@ async fn it_serves_tls_with_a_given_certificate_and_follows_its_renewal() {
     assert!(query("https").await.unwrap().text().await.unwrap().contains(r#""42""#));
     assert_eq!(query("http").await.unwrap_err().status, 0);
 
-    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
-    parameters.not_after = rcgen::date_time_ymd(2100, 1, 1);
-    let new_key = rcgen::KeyPair::generate().unwrap();
-    let renewed = parameters.self_signed(&new_key).unwrap();
-    std::fs::write(&cert, renewed.pem()).unwrap();
-    std::fs::write(&key, new_key.serialize_pem()).unwrap();
-    let expiry = async || cluster.metric(&node.name, "tidewell_gateway_certificate_expiry").await;
-    eventually("it has read the files", async || expiry().await == Some(4_102_444_800.0)).await;
-    let trusted = [reqwest::Certificate::from_der(renewed.der()).unwrap()];
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build().unwrap();
-    client.get(format!("https://{}/", node.address)).send().await.unwrap();
+    let renew = async |year, expires| {
+        let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+        let new_key = rcgen::KeyPair::generate().unwrap();
+        let renewed = parameters.self_signed(&new_key).unwrap();
+        std::fs::write(&cert, renewed.pem()).unwrap();
+        std::fs::write(&key, new_key.serialize_pem()).unwrap();
+        let expiry = async || cluster.metric(&node.name, "tidewell_gateway_certificate_expiry").await;
+        eventually("it has read the files", async || expiry().await == Some(expires)).await;
+        let trusted = [reqwest::Certificate::from_der(renewed.der()).unwrap()];
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build().unwrap();
+        client.get(format!("https://{}/", node.address)).send().await.unwrap();
+    };
+    renew(2100, 4_102_444_800.0).await;
+    // Its confinement names the old folder.
+    std::fs::rename(&folder, folder.with_extension("old")).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    renew(2101, 4_133_980_800.0).await;
 }
 
 #[tokio::test]

@@ -78,4 +78,12 @@ async fn a_compute_whose_folder_is_emptied_still_sorts_on_disk() {
     let sort = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 30000)
         SELECT count(*) FROM (SELECT randomblob(1000) AS x FROM n ORDER BY x LIMIT -1 OFFSET 1)";
     assert_eq!(shop.value(sort).await, 29_999);
+    let mut stream = shop.stream();
+    stream.rows("CREATE TEMP TABLE t (x)").await;
+    stream.rows(&fill(30_000, VALUE)).await;
+    flip_a_bit(&cluster, "shop").await;
+    assert!(
+        stream.execute("SELECT sum(length(x)) FROM t", &[]).await.is_err(),
+        "the rows aren't in the folder"
+    );
 }

@@ -135,6 +135,26 @@ fn so_can_one_that_leaves_a_garbled_block_of_free_pages_behind() {
 }
 
 #[test]
+fn the_first_vacuum_gets_past_garbled_free_pages_that_nothing_has_noticed() {
+    play(NO_TIER, async |shop| {
+        let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("a").await);
+        let dropped = database.run("DROP TABLE a").await;
+        let sound = database.run("UPDATE c SET twice = 401 WHERE id = 200").await;
+        shop.api.evict(NAME).await;
+        assert_eq!(shop.restore(dropped).await, None);
+        assert_eq!(shop.restore(sound).await, None);
+        shop.api.evict(NAME).await;
+        shop.garble(&row).await;
+        database.run("VACUUM").await;
+        database.run("DELETE FROM b").await;
+        shop.api.evict(NAME).await;
+        shop.lose_every_cache().await;
+        shop.require_that_commit().await;
+        assert_eq!(database.value("PRAGMA integrity_check").await, "ok");
+    });
+}
+
+#[test]
 fn and_one_that_leaves_damaged_rows_behind() {
     play(NO_TIER, async |shop| {
         let database = shop.api.database(NAME);

@@ -133,8 +133,11 @@ impl File for DatabaseFile {
     fn expect_overwrite(&mut self) -> Outcome {
         // It copies pages, by no path.
         self.writes.iter_mut().for_each(|writes| writes.paths = None);
+        // It has read every page that is in use, but the store may have lost a free one unnoticed.
+        let first_page = self.page(1).map_err(|error| self.fail(error))?;
+        let has_free_pages = first_page.is_some_and(|page| header::has_free_pages(&page));
         if let Some(writes) = &mut self.writes
-            && self.write_lock.as_ref().is_some_and(|lock| lock.prefers_whole_commit())
+            && self.write_lock.as_ref().is_some_and(|lock| has_free_pages || lock.prefers_whole_commit())
         {
             // SQLite reads each page before it overwrites that, even a free one. It now gets zeros, which a rollback would
             // leave in its cache.

@@ -1,0 +1,201 @@
+//! Does three errands for a confined node, from a process that stays outside its limits.
+//!
+//! A profile's `credential_process` may need any file. And a limit names a folder by its inode, so the node can't enter one
+//! that has replaced it. So the *helper* runs that program, opens the files that the node's options name, and makes nameless
+//! files in the node's folder. It learns those paths at its start, and the node can name no other.
+//!
+//! The node's standard input becomes a socket to the helper, and so lasts when the node starts again in place. Each request
+//! is one byte, with a socket of its own for the answer.
+
+use std::env;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, IoSlice, IoSliceMut, Read};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::Context;
+use nix::sys::signal::{SigSet, Signal};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+
+use crate::refuse;
+use crate::store_keys::{KeySource, Provided};
+
+/// The hidden command of `tidewell` that calls [`help`].
+pub const HELPER_COMMAND: &str = "help-a-confined-node";
+/// The variable in which the helper finds its errands.
+const ERRANDS: &str = "TIDEWELL_ERRANDS";
+/// A request is one of these, or `FIRST_FILE` plus a file's place in the list.
+const KEYS: u8 = 0;
+const NAMELESS_FILE: u8 = 1;
+const FIRST_FILE: u8 = 2;
+const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
+
+static IN_USE: OnceLock<Errands> = OnceLock::new();
+
+pub(crate) struct Errands {
+    pub runs_a_process: bool,
+    pub own_folder: PathBuf,
+    pub files: Vec<PathBuf>,
+}
+
+impl Errands {
+    pub fn start_helper(&self) -> anyhow::Result<()> {
+        let start = || -> anyhow::Result<()> {
+            let (ours, theirs) = UnixStream::pair()?;
+            let files = Vec::from_iter(self.files.iter().map(|path| path.as_os_str()));
+            let errands = serde_json::to_string(&(self.runs_a_process, self.own_folder.as_os_str(), files))?;
+            // It ends when this process does, and the socket with it.
+            let mut helper = Command::new("/proc/self/exe");
+            helper
+                .arg0("tidewell")
+                .arg(HELPER_COMMAND)
+                .env(ERRANDS, errands)
+                .stdin(OwnedFd::from(theirs))
+                .spawn()?;
+            Ok(nix::unistd::dup2_stdin(ours)?)
+        };
+        start().context("can't start this node's helper. To run it all the same, give it --unconfined")
+    }
+
+    pub fn use_helper(self) {
+        IN_USE.get_or_init(|| self);
+    }
+
+    fn run(&self, request: u8, answer: UnixStream) -> anyhow::Result<()> {
+        let file = match request {
+            KEYS if self.runs_a_process => {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let keys =
+                    runtime.block_on(KeySource::Process.fetch("")).map_err(|error| format!("{error:#}"));
+                return Ok(serde_json::to_writer(answer, &keys)?);
+            }
+            NAMELESS_FILE => tempfile::tempfile_in(&self.own_folder),
+            _ => {
+                let path = request.checked_sub(FIRST_FILE).and_then(|at| self.files.get(usize::from(at)));
+                File::open(path.context("there is no such errand")?)
+            }
+        };
+        Ok(match file {
+            Ok(file) => send(answer.as_fd(), 0, &[file.as_fd()]),
+            Err(error) => send(
+                answer.as_fd(),
+                Errno::from_io_error(&error).unwrap_or(Errno::IO).raw_os_error() as u8,
+                &[],
+            ),
+        }?)
+    }
+}
+
+fn send(socket: BorrowedFd, byte: u8, descriptors: &[BorrowedFd]) -> io::Result<()> {
+    let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut room);
+    control.push(SendAncillaryMessage::ScmRights(descriptors));
+    retry_on_intr(|| {
+        rustix::net::sendmsg(socket, &[IoSlice::new(&[byte])], &mut control, SendFlags::NOSIGNAL)
+    })?;
+    Ok(())
+}
+
+fn receive(socket: BorrowedFd) -> io::Result<(u8, Option<OwnedFd>)> {
+    let (mut room, mut byte) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [0]);
+    let mut control = RecvAncillaryBuffer::new(&mut room);
+    let receive = || {
+        rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut byte)], &mut control, RecvFlags::CMSG_CLOEXEC)
+    };
+    if retry_on_intr(receive)?.bytes == 0 {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let descriptor = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    Ok((byte[0], descriptor))
+}
+
+/// Gives the socket on which the answer comes.
+fn ask(request: u8) -> io::Result<UnixStream> {
+    let (ours, theirs) = UnixStream::pair()?;
+    send(io::stdin().as_fd(), request, &[theirs.as_fd()])?;
+    Ok(ours)
+}
+
+/// Has the helper open what this process may not, if that is among its errands.
+fn or_by_helper(own: io::Result<File>, request: impl FnOnce(&Errands) -> Option<u8>) -> io::Result<File> {
+    let is_barred = own.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied);
+    let Some(request) = IN_USE.get().filter(|_| is_barred).and_then(request) else { return own };
+    let answer = ask(request).and_then(|socket| {
+        socket.set_read_timeout(Some(OPENING_TIME_MAX))?;
+        receive(socket.as_fd())
+    });
+    match answer {
+        Ok((_, Some(file))) => Ok(file.into()),
+        Ok((number, None)) => Err(io::Error::from_raw_os_error(number.into())),
+        Err(error) => Err(io::Error::other(format!(
+            "the folder is closed to this node, and its helper gives no answer ({error}), so restart the node"
+        ))),
+    }
+}
+
+/// Reads a file that the node's options name, even if its folder has been replaced.
+pub fn read_named_file(path: &Path) -> io::Result<Vec<u8>> {
+    let request =
+        |errands: &Errands| Some(FIRST_FILE + errands.files.iter().position(|it| it == path)? as u8);
+    let mut bytes = Vec::new();
+    or_by_helper(File::open(path), request)?.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Makes a file with no name in the node's own folder, even if that has been replaced.
+pub fn nameless_file(folder: &Path) -> io::Result<File> {
+    or_by_helper(tempfile::tempfile_in(folder), |errands| {
+        (errands.own_folder == folder).then_some(NAMELESS_FILE)
+    })
+}
+
+/// Gives `None` if no helper runs a `credential_process` for this process.
+pub(crate) async fn ask_for_keys() -> Option<anyhow::Result<Provided>> {
+    IN_USE.get().filter(|errands| errands.runs_a_process)?;
+    let fetch = || anyhow::Ok(serde_json::from_reader::<_, Result<Provided, String>>(ask(KEYS)?)?);
+    match tokio::task::spawn_blocking(fetch).await.expect("a panic ends the process") {
+        Ok(keys) => Some(keys.map_err(anyhow::Error::msg)),
+        Err(error)
+            if error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe) =>
+        {
+            refuse(
+                "the helper that runs the credential_process has ended, and only a new node can start another",
+            )
+        }
+        Err(error) => Some(Err(error.context("the helper that runs the credential_process gives no answer"))),
+    }
+}
+
+/// The helper's whole life.
+pub fn help() -> anyhow::Result<()> {
+    // A supervisor may signal every process of the node, which needs keys while it drains.
+    SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]).thread_block()?;
+    let (runs_a_process, own_folder, files): (_, OsString, Vec<OsString>) =
+        serde_json::from_str(&env::var(ERRANDS)?)?;
+    let files = files.into_iter().map(PathBuf::from).collect();
+    let errands = std::sync::Arc::new(Errands { runs_a_process, own_folder: own_folder.into(), files });
+    let socket = io::stdin().as_fd().try_clone_to_owned()?;
+    // The program inherits this, and mustn't read the node's requests.
+    nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
+    while let Ok((request, answer)) = receive(socket.as_fd()) {
+        if let Some(answer) = answer {
+            let errands = errands.clone();
+            std::thread::spawn(move || errands.run(request, answer.into()));
+        }
+    }
+    Ok(())
+}
