@@ -11,6 +11,8 @@ use vmm_sys_util::aio::{IOCB_CMD_PREAD, IOCB_CMD_PWRITE, IoContext, IoControlBlo
 pub const SECTOR_BYTES: usize = 4096;
 /// The most that is under way at once for one thread, and so the most that one read or write may move.
 pub const BATCH_BYTES_MAX: usize = 1 << 20;
+/// A log's sync on the same disk waits behind all requests that are under way, and more would hardly speed the disk up.
+const REQUESTS_AT_ONCE: usize = 16;
 
 /// An offset in the file, and a length.
 type Span = (u64, usize);
@@ -79,7 +81,7 @@ fn with_batches(work: impl FnOnce(&mut Batches) -> io::Result<()>) -> io::Result
     BATCHES.with_borrow_mut(|batches| match batches {
         Some(batches) => work(batches),
         None => {
-            let context = IoContext::new((BATCH_BYTES_MAX / SECTOR_BYTES) as u32)?;
+            let context = IoContext::new(REQUESTS_AT_ONCE as u32)?;
             work(batches.insert(Batches { context, memory: vec![0; BATCH_BYTES_MAX + SECTOR_BYTES] }))
         }
     })
@@ -109,15 +111,15 @@ impl Batches {
         let mut requests = Vec::from_iter(spans.iter().enumerate().map(request));
         let requests = Vec::from_iter(&mut requests);
         let mut outcomes = Vec::from_iter(spans.iter().map(|_| Ok(())));
-        let (mut next, mut under_way) = (0, 0);
-        while next < requests.len() {
-            match self.context.submit(&requests[next..]) {
-                Ok(count) => (next, under_way) = (next + count, under_way + count),
-                Err(error) => (outcomes[next], next) = (Err(error), next + 1),
+        let (mut next, mut under_way, mut events) = (0, 0, [IoEvent::default(); REQUESTS_AT_ONCE]);
+        while next < requests.len() || under_way > 0 {
+            if under_way == 0 {
+                match self.context.submit(&requests[next..requests.len().min(next + REQUESTS_AT_ONCE)]) {
+                    Ok(count) => (next, under_way) = (next + count, count),
+                    Err(error) => (outcomes[next], next) = (Err(error), next + 1),
+                }
+                continue;
             }
-        }
-        let mut events = vec![IoEvent::default(); under_way];
-        while under_way > 0 {
             let count = match self.context.get_events(under_way as _, &mut events[..under_way], None) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
                 count => count.expect("the context and the events are sound"),

@@ -3,16 +3,14 @@
 //! Only the time that a read spends on the disk makes that late. A queue is load, which the store would carry worse.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
-/// Few, since the allocator keeps megabytes for every thread that a burst has started.
-const THREADS_MAX: usize = 8;
 /// By then the store would have answered.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A waiting read looks this often at whether the disk is late.
@@ -28,9 +26,10 @@ pub struct Readers {
 }
 
 impl Readers {
-    pub fn new(name: &str) -> std::io::Result<Self> {
+    /// The allocator keeps megabytes for every thread that a burst has started.
+    pub fn new(name: &str, threads_max: usize) -> std::io::Result<Self> {
         let threads =
-            Builder::new_current_thread().thread_name(name).max_blocking_threads(THREADS_MAX).build()?;
+            Builder::new_current_thread().thread_name(name).max_blocking_threads(threads_max).build()?;
         Ok(Self { threads: Some(threads), running: Arc::default() })
     }
 
@@ -49,7 +48,9 @@ impl Readers {
             running.iter().position(|it| *it == began).map(|at| running.remove(at));
             outcome
         };
-        let mut work = pin!(self.threads.as_ref().filter(|_| !self.is_late())?.spawn_blocking(timed));
+        // A read that is given up, here or by its caller, leaves the queue.
+        let threads = self.threads.as_ref().filter(|_| !self.is_late())?;
+        let mut work = AbortOnDropHandle::new(threads.spawn_blocking(timed));
         for _ in 0..LOOKS_MAX {
             match timeout(LOOK_EVERY, &mut work).await {
                 Ok(outcome) => return outcome.ok(),
@@ -57,8 +58,6 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        // That stops it only if it is still queued.
-        work.abort();
         None
     }
 }
@@ -78,13 +77,26 @@ mod tests {
 
     use super::*;
 
+    const THREADS_MAX: usize = 8;
+
+    /// The queue would otherwise have no end, once its callers had begun to give up and ask elsewhere.
+    #[tokio::test]
+    async fn a_read_that_its_caller_has_given_up_never_reaches_the_disk() {
+        let (readers, (hang, ends), (read, reads)) =
+            (Readers::new("read", 1).unwrap(), channel::<()>(), channel());
+        readers.threads.as_ref().unwrap().spawn_blocking(move || ends.recv());
+        assert!(timeout(Duration::ZERO, readers.run(move || read.send(()))).await.is_err());
+        drop(hang);
+        assert!(reads.recv().is_err());
+    }
+
     #[test]
     fn a_read_that_hangs_has_the_disk_passed_over_until_it_ends_and_no_read_waits_for_checkpoints() {
         let runtime = Builder::new_current_thread().enable_time().max_blocking_threads(1).build().unwrap();
         runtime.block_on(async {
             let (_checkpoint_goes_on, checkpoint_ends) = channel::<()>();
             tokio::task::spawn_blocking(move || checkpoint_ends.recv());
-            let (readers, (hang, ends)) = (Readers::new("read").unwrap(), channel::<()>());
+            let (readers, (hang, ends)) = (Readers::new("read", THREADS_MAX).unwrap(), channel::<()>());
             assert_eq!(readers.run(move || ends.recv()).await, None);
             assert_eq!(readers.run(|| 1).await, None);
             drop(hang);
@@ -100,7 +112,7 @@ mod tests {
     #[tokio::test]
     async fn a_queue_that_outlasts_the_patience_is_no_late_disk() {
         const READ_TIME: Duration = Duration::from_millis(2);
-        let readers = Arc::new(Readers::new("read").unwrap());
+        let readers = Arc::new(Readers::new("read", THREADS_MAX).unwrap());
         let count = 2 * THREADS_MAX * PATIENCE.div_duration_f64(READ_TIME) as usize;
         let mut reads = tokio::task::JoinSet::new();
         for readers in std::iter::repeat_n(readers, count) {

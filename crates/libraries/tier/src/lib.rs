@@ -34,6 +34,7 @@ pub use crate::size::Disk;
 
 /// Bytes that were asked for longer ago aren't kept, so a purge need be remembered no longer.
 const READ_TIME_MAX: Duration = Duration::from_secs(120);
+const READERS: usize = 8;
 /// How long anybody waits for the writer.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Bounds the memory of many short ranges, and of removals while the disk hangs.
@@ -186,7 +187,7 @@ impl Tier {
         let shared = Arc::new(Shared { options, files, state: state.into(), has_work, progress, counters });
         let tier = Self {
             shared: shared.clone(),
-            readers: Readers::new("tier-read")?.into(),
+            readers: Readers::new("tier-read", READERS)?.into(),
             short_reads: Arc::default(),
         };
         std::thread::Builder::new().name("tier-write".into()).spawn(|| writer::run(shared))?;

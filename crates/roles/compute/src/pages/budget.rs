@@ -67,7 +67,12 @@ impl Budget {
 
     /// How much of their part of the budget the shelves' indexes and differences have left, from one down to zero.
     pub fn room_for_shelves(&self) -> f64 {
-        (1.0 - self.shelved_bytes.load(Relaxed) as f64 / (self.bytes_max / 16 * 7) as f64).max(0.0)
+        (1.0 - self.shelved_bytes.load(Relaxed) as f64 / (self.bytes_max / 16 * 9) as f64).max(0.0)
+    }
+
+    /// The same for differences, which must leave room for the indexes to grow.
+    pub fn room_for_differences(&self) -> f64 {
+        (2.0 * self.room_for_shelves()).min(1.0)
     }
 
     /// How much of their part of the budget the pages that wait to be written have taken.

@@ -24,10 +24,17 @@ use super::budget::Budget;
 use super::shelf::{Recipe, Shelf};
 
 const SHELVES_MAX: usize = 256;
+/// A log on the same disk waits behind all their reads.
+const READERS: usize = 4;
+/// A longer read goes in parts, so that it uses every reader and lets other databases' reads pass.
+const PAGES_A_PART: usize = 64;
 /// With the wait for a thread. A disk that is only slow is never late, and its queue would have no end.
 const READ_TIME_MAX: Duration = Duration::from_millis(500);
 /// So that pages which are dropped at about the same time share a batch.
 const GATHERING_TIME: Duration = Duration::from_millis(10);
+/// While little waits, they gather this many times as long, and the shelves are written one at a time.
+const GATHERINGS_MAX: usize = 4;
+const UNHURRIED_SHARE_MAX: f64 = 0.04;
 /// Of different shelves. A log on the same disk never waits behind more.
 const BATCHES_AT_ONCE: usize = 4;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -75,7 +82,7 @@ impl Disk {
             folder,
             limit_bytes,
             budget,
-            readers: Readers::new("cache-read")?,
+            readers: Readers::new("cache-read", READERS)?,
             shelves: Mutex::default(),
             failed_at: Mutex::default(),
             held_bytes: gauge("bytes", "The size of the disk cache"),
@@ -113,13 +120,31 @@ impl Disk {
         *self.failed_at.lock() = Some(Instant::now());
     }
 
-    /// Each recipe with its page, unless that couldn't be made. Empty if the disk is late.
+    /// Each recipe with its page, unless that couldn't be made. It stops short if the disk is late.
     pub async fn read(
         &self,
         shelf: &Mutex<Shelf>,
         page_bytes: usize,
         recipes: Vec<Recipe>,
     ) -> Vec<(Recipe, Option<Bytes>)> {
+        let (mut made, mut recipes) = (Vec::with_capacity(recipes.len()), recipes.into_iter());
+        let next_part =
+            || Some(Vec::from_iter(recipes.by_ref().take(PAGES_A_PART))).filter(|it| !it.is_empty());
+        let parts = Vec::from_iter(std::iter::from_fn(next_part));
+        let mut reads =
+            stream::iter(parts).map(|part| self.read_part(shelf, page_bytes, part)).buffered(READERS);
+        while let Some(part) = reads.next().await.flatten() {
+            made.extend(part);
+        }
+        made
+    }
+
+    async fn read_part(
+        &self,
+        shelf: &Mutex<Shelf>,
+        page_bytes: usize,
+        recipes: Vec<Recipe>,
+    ) -> Option<Vec<(Recipe, Option<Bytes>)>> {
         let (file, slot_bytes) = {
             let shelf = shelf.lock();
             (shelf.file.clone(), shelf.slot_bytes())
@@ -147,7 +172,7 @@ impl Disk {
         };
         let Some(made) = made else {
             self.fail(&"a read is late");
-            return Vec::new();
+            return None;
         };
         self.read_bytes.inc_by(bytes as u64);
         for (recipe, _) in made.iter().filter(|(_, image)| image.is_none()) {
@@ -155,7 +180,7 @@ impl Disk {
                 self.fail(&"a page didn't come back as it was written");
             }
         }
-        made
+        Some(made)
     }
 
     /// Looks after the shelves, for ever.
@@ -173,15 +198,22 @@ impl Disk {
                 tidied = Instant::now();
             }
             let writes = Vec::from_iter(all.iter_mut().map(|kept| self.write(kept)));
-            let are_full: Vec<_> = stream::iter(writes).buffer_unordered(BATCHES_AT_ONCE).collect().await;
+            let at_once = if self.is_hurried() { BATCHES_AT_ONCE } else { 1 };
+            let are_full: Vec<_> = stream::iter(writes).buffer_unordered(at_once).collect().await;
             let has_more = are_full.contains(&true);
             if all.is_empty() {
                 self.budget.shelves_need_care.notified().await;
             } else if !has_more {
                 timeout(TIDY_EVERY, self.budget.shelves_need_care.notified()).await.ok();
-                sleep(GATHERING_TIME).await;
+                for _ in (0..GATHERINGS_MAX).take_while(|&done| done == 0 || !self.is_hurried()) {
+                    sleep(GATHERING_TIME).await;
+                }
             }
         }
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.budget.unwritten_share() > UNHURRIED_SHARE_MAX
     }
 
     /// Writes one batch, and gives whether that was full.

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::Leaf;
+use tokio::sync::SemaphorePermit;
+use tokio::time::sleep;
 
 use super::Pages;
 use super::fetching::Version;
@@ -18,6 +20,13 @@ const MISSES_MIN: usize = 512;
 const WINDOW: Duration = Duration::from_secs(10);
 /// No more is asked for while a database has this much on its way.
 const GATHERING_BYTES_MAX: usize = 64 << 20;
+/// Of one database's requests that have many leaves on its shelf.
+pub const RECALLS_AT_ONCE: usize = 2;
+const MANY_LEAVES: usize = 32;
+/// Such a request waits for a commit if this many writers are in line, but not for a long transaction.
+const WAITERS_MAX: u32 = 2;
+const PAUSE: Duration = Duration::from_millis(2);
+const PAUSES_MAX: u32 = 50;
 
 #[derive(Default)]
 pub struct Misses {
@@ -103,10 +112,31 @@ impl Pages {
             }
             (tip, missing) = self.missing(&leaves);
         }
+        let turn = if missing.len() < MANY_LEAVES { None } else { self.turn_to_recall().await };
+        if turn.is_some() {
+            (tip, missing) = self.missing(&leaves);
+        }
         let mut left = self.recall(tip, missing, |_, _| {}).await;
+        drop(turn);
         // The cache has no room for those that have come already.
         left.retain(|&(page, _)| !lists(&unshelved, page));
         left.is_empty() || self.fetch_leaves(tip, &left, &leaves).await
+    }
+
+    /// A database that is behind would otherwise recall the leaves of all its requests at once. The clock would drop them
+    /// before their turn, and reading them twice would keep it behind.
+    async fn turn_to_recall(&self) -> Option<SemaphorePermit<'_>> {
+        self.versions().resident().shelf()?;
+        let turn = self.recall_turns.acquire().await.ok();
+        let tip = self.versions().tip();
+        let is_early = |_: &u32| {
+            let versions = self.versions();
+            versions.waiters() >= WAITERS_MAX && versions.tip() == tip
+        };
+        for _ in (0..PAUSES_MAX).take_while(is_early) {
+            sleep(PAUSE).await;
+        }
+        turn
     }
 
     /// The versions at the tip of the leaves that memory lacks.

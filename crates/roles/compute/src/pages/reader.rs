@@ -11,11 +11,12 @@ use tidewell_allocator::prefetch;
 use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::Leaf;
 use tidewell_hrana::Error;
+use tokio::sync::Semaphore;
 
 use super::ahead::Ahead;
 use super::fetching::{Fetch, Fetching, Version};
 use super::fill::Fill;
-use super::gather::Misses;
+use super::gather::{Misses, RECALLS_AT_ONCE};
 use super::outage::Outages;
 use super::paging::Paging;
 use super::trail::Trail;
@@ -36,6 +37,7 @@ pub struct Pages {
     pub(super) fetching: Mutex<Fetching>,
     pub(super) trail: Trail,
     pub(super) misses: Mutex<Misses>,
+    pub(super) recall_turns: Semaphore,
     /// Locked before `versions`.
     pub(super) fill: Mutex<Fill>,
     /// Pages that came with others, until the engine has counted them.
@@ -57,6 +59,7 @@ impl Pages {
             fetching: Mutex::default(),
             trail: Trail::default(),
             misses: Mutex::default(),
+            recall_turns: Semaphore::new(RECALLS_AT_ONCE),
             fill: Mutex::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),

@@ -124,7 +124,7 @@ impl Versions {
 
     /// In memory and on disk.
     pub fn cached_bytes(&self) -> usize {
-        self.resident.bytes() + self.resident.shelf().map_or(0, |shelf| shelf.lock().file_bytes() as usize)
+        self.resident.bytes() + self.resident.shelf().map_or(0, |shelf| shelf.lock().held_bytes())
     }
 
     pub fn resident(&mut self) -> &mut Resident {
@@ -332,6 +332,10 @@ impl Versions {
     pub fn drop_pages(&mut self) {
         self.merge_all();
         drop(self.resident.take(self.merged));
+    }
+
+    pub fn waiters(&self) -> u32 {
+        self.waiters
     }
 
     /// A writer begins to wait for the lock.
