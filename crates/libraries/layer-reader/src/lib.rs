@@ -43,6 +43,7 @@ pub use head::{Head, Shelf};
 pub use holdings::{Holdings, Lack};
 pub use reader::{Reader, Recalled, Snapshot};
 pub use scheduler::Load;
+pub use store::group_room::GroupRoom;
 pub use store::pieces::{CacheKey, fetch_many};
 pub use store::reliance::{Object, Reliance};
 pub use store::remnants::remnant_of;

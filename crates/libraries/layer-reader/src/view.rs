@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidewell_core::{ObjectRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_layer_format::{Block, Entry, Epoch, Error, LargeManifest, Point, Records, Result};
 
-use crate::{Reader, large};
+use crate::{GroupRoom, Reader, large};
 
 /// A stretch of commits that no snapshot holds yet.
 #[derive(Clone)]
@@ -98,6 +98,13 @@ impl View {
     #[must_use]
     pub fn reading_whole_groups(mut self) -> Self {
         self.reader.store = self.reader.store.reading_whole_groups();
+        self
+    }
+
+    /// The same view, whose reads wait for room for their blocks.
+    #[must_use]
+    pub fn holding_groups_in(mut self, room: Arc<GroupRoom>) -> Self {
+        self.reader.store = self.reader.store.holding_groups_in(room);
         self
     }
 

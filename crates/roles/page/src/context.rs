@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewell_core::{Guide, TeamId, TreeShape};
 use tidewell_executor::Executor;
-use tidewell_layer_reader::{Store, StoreOptions, Tier, TierOptions};
+use tidewell_layer_reader::{GroupRoom, Store, StoreOptions, Tier, TierOptions};
 use tidewell_log_client::LogClient;
 use tidewell_node::Node;
 use tidewell_wire::page::PageError;
@@ -31,6 +31,8 @@ pub struct Context {
     pub store: Store,
     pub tier: Arc<Tier>,
     pub memory: Memory,
+    /// For large prefetches.
+    pub group_room: GroupRoom,
     pub metrics: Metrics,
     pub turns: Turns,
     /// Threads that give way to all others, for fills and the prefetches beside them.
@@ -68,6 +70,7 @@ impl Context {
             store: Store::new(client, limits).with_tier(tier.clone()),
             tier,
             memory: Memory::new(options.ingest_bytes() as usize),
+            group_room: GroupRoom::new(options.prefetch_bytes()),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             fillers: Executor::start_giving_way(node.args.thread_count()?.get())?,

@@ -1,13 +1,14 @@
 //! One assignment of a database to this server: what its tasks and its readers share.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, PinId, Position};
 use tidewell_layer_format::Point;
+use tidewell_layer_reader::GroupRoom;
 use tidewell_layer_writer::Timeline;
 use tidewell_log_client::Follower;
 use tidewell_wire::page::PageError;
@@ -64,6 +65,10 @@ pub struct Database {
     pub verdict: Verdict,
     /// Those that have outlasted a call, by their restores' pins.
     pub rehearsals: Mutex<HashMap<PinId, Rehearsal>>,
+    /// How many pages its prefetches have asked for, while those last.
+    pub prefetching: AtomicUsize,
+    /// Its turn at the server's room, once that has been too many.
+    pub group_room: OnceLock<Arc<GroupRoom>>,
     notes: Mutex<Notes>,
 }
 
@@ -105,6 +110,8 @@ impl Database {
             pupil,
             verdict,
             rehearsals: Default::default(),
+            prefetching: AtomicUsize::new(0),
+            group_room: OnceLock::new(),
             notes: Mutex::new(Notes {
                 demands,
                 wanted,

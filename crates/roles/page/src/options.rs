@@ -55,6 +55,11 @@ impl Options {
         self.spare_bytes() / 6
     }
 
+    /// For the blocks that large prefetches have under way. Transfers may take as much.
+    pub(crate) fn prefetch_bytes(&self) -> u64 {
+        self.budget_bytes().max(BUDGET_BYTES_MIN) / 6
+    }
+
     fn spare_bytes(&self) -> u64 {
         self.budget_bytes().max(BUDGET_BYTES_MIN) - OWN_BYTES
     }

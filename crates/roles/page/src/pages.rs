@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewell_core::{PageNo, Position, ReadClass, TeamId};
-use tidewell_layer_reader::View;
+use tidewell_layer_reader::{GroupRoom, View};
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
 use tidewell_wire::page::{PageError, Pages, ReadPages};
@@ -24,7 +24,9 @@ use crate::server::Server;
 /// A page that waits takes a few KB. So a request has this many under way, and more only while the server has few.
 const UNDER_WAY_MIN: usize = 32;
 const UNDER_WAY_MAX: usize = 1024;
-const ALL_UNDER_WAY_MAX: i64 = 16_384;
+const BUDGET_BYTES_A_PAGE: u64 = 120 << 10;
+/// Each page may also hold a group. So beyond this many, a database's prefetches wait for room.
+const UNCOUNTED_PAGES_MAX: usize = 128;
 
 /// Counts a page for as long as it is being read.
 struct UnderWay<'a>(&'a Gauge);
@@ -78,6 +80,12 @@ async fn serve_each(
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
     let latest = Mutex::new(None);
+    let prefetched = if request.class.blocks_a_statement() { 0 } else { request.pages.len() };
+    let earlier = database.prefetching.fetch_add(prefetched, Relaxed);
+    scopeguard::defer!(_ = database.prefetching.fetch_sub(prefetched, Relaxed));
+    let group_room = (prefetched > 0 && earlier + prefetched > UNCOUNTED_PAGES_MAX)
+        .then(|| database.group_room.get_or_init(|| server.group_room.clone().into()));
+    let all_under_way_max = (server.options.budget_bytes() / BUDGET_BYTES_A_PAGE) as i64;
     let all_under_way = server.metrics.pages_under_way.inner();
     let pages_a_reply = REPLY_BYTES_MAX / database.row().page_size.bytes();
     let (mut wanted, mut under_way) = (request.pages.iter(), FuturesUnordered::new());
@@ -89,7 +97,7 @@ async fn serve_each(
         let gather = poll_fn(|task| {
             while pages.len() < pages_a_reply {
                 let next = under_way.poll_next_unpin(task)?;
-                let room = if all_under_way.load(Relaxed) < ALL_UNDER_WAY_MAX {
+                let room = if all_under_way.load(Relaxed) < all_under_way_max {
                     UNDER_WAY_MAX
                 } else {
                     UNDER_WAY_MIN
@@ -100,7 +108,7 @@ async fn serve_each(
                     && under_way.len() < room
                     && let Some(&(page, position)) = wanted.next()
                 {
-                    under_way.push(read(server, database, request, &latest, (page, position)));
+                    under_way.push(read(server, database, request, (&latest, group_room), (page, position)));
                 } else if next.is_pending() && pages.is_empty() {
                     return Poll::Pending;
                 } else {
@@ -130,7 +138,7 @@ async fn read(
     server: &Arc<Server>,
     database: &Database,
     request: &ReadPages,
-    latest: &Mutex<Option<Arc<View>>>,
+    (latest, group_room): (&Mutex<Option<Arc<View>>>, Option<&Arc<GroupRoom>>),
     (page, position): (PageNo, Position),
 ) -> Result<(PageNo, Position, Bytes), PageError> {
     server.metrics.pages_under_way.inc();
@@ -144,6 +152,7 @@ async fn read(
     }
     let image = |view: View| async move {
         let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
+        let view = if let Some(room) = group_room { view.holding_groups_in(room.clone()) } else { view };
         let view = latest.lock().insert(Arc::new(view.in_class(request.class))).clone();
         view.read(page).await
     };

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Result, Sheet, find_in};
+use tokio::sync::SemaphorePermit;
 
 pub use self::clippings::Recalled;
 use self::habits::Habits;
@@ -234,12 +235,16 @@ impl Reader {
     /// Fetches a group's whole stack in one round.
     pub(crate) async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
+        let _room = self.room_for(&extents).await;
+        try_join_all(extents.iter().map(|&extent| self.block(extent))).await
+    }
+
+    /// No read may ask for room while it holds some.
+    async fn room_for(&self, blocks: &[Extent]) -> Option<SemaphorePermit<'_>> {
         let is_missing = |block: &&Extent| {
             !self.is_cached(**block) && !self.store.is_loading::<Block>(block.cache_key(self.database))
         };
-        let missing_bytes = || extents.iter().filter(is_missing).map(|block| u64::from(block.length)).sum();
-        let _room = self.store.room_for_group(missing_bytes).await;
-        try_join_all(extents.into_iter().map(|extent| self.block(extent))).await
+        self.store.group_room()?.take(|| blocks.iter().filter(is_missing).map(|block| block.length)).await
     }
 
     /// If a page leads part of a long chain, sends for the parts that follow.

@@ -126,7 +126,12 @@ impl Reader {
         is_bottom: bool,
         page: PageNo,
     ) -> Option<Option<Entry>> {
-        let from_whole = async { Some(self.block(*extent).await.ok()?.get(page)) };
+        let from_whole = async {
+            let room = self.room_for(std::slice::from_ref(extent)).await;
+            let entry = self.block(*extent).await.ok()?.get(page);
+            // It would keep its whole block while the other levels come.
+            Some(if room.is_some() { entry.map(Entry::detached) } else { entry })
+        };
         let Some(mapped) = mapped else { return from_whole.await };
         let slots = &mapped.map.slots;
         let Some(index) = slots.find(page) else { return Some(None) };

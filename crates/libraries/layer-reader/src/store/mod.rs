@@ -2,6 +2,7 @@
 //!
 //! A [`Store`] is a handle on those, and says for whom and how urgently its reads are made.
 
+pub(crate) mod group_room;
 pub(crate) mod maps;
 pub(crate) mod pieces;
 mod recent;
@@ -24,10 +25,11 @@ use tidewell_core::activity::StoreRead;
 use tidewell_core::{DatabaseId, ReadClass, TeamId};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
 use tidewell_store_client::{self as client, Client, Counters, Urgency};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
+use crate::store::group_room::GroupRoom;
 use crate::store::recent::{Read, RecentReads};
 use crate::store::reliance::{Reliance, Words};
 use crate::store::transfers::Transfers;
@@ -91,8 +93,7 @@ pub struct Store {
     reads_whole_groups: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
-    /// Bounds the groups that its reads hold at once, with its size.
-    group_kib: Option<(Arc<Semaphore>, u32)>,
+    group_room: Option<Arc<GroupRoom>>,
     pub packs_in_flight: usize,
 }
 
@@ -178,7 +179,7 @@ impl Store {
             reads_whole_groups: false,
             writes: Writes::Sent,
             reliance: None,
-            group_kib: None,
+            group_room: None,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
         }
     }
@@ -216,19 +217,14 @@ impl Store {
         self.reads_whole_groups
     }
 
-    /// The same store, whose reads of pages have no more than this of whole groups under way. A disk gives those faster than
-    /// they are used, and one that has left the cache is counted by nobody.
+    /// The same store, whose reads of pages wait for room for their blocks.
     #[must_use]
-    pub fn holding_groups_of(&self, bytes: u64) -> Self {
-        let kib = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
-        Self { group_kib: Some((Semaphore::new(kib as usize).into(), kib)), ..self.clone() }
+    pub fn holding_groups_in(&self, room: Arc<GroupRoom>) -> Self {
+        Self { group_room: Some(room), ..self.clone() }
     }
 
-    /// Waits for room for a group whose missing blocks take so many bytes. Another read may send for them meanwhile.
-    pub(crate) async fn room_for_group(&self, bytes: impl Fn() -> u64) -> Option<SemaphorePermit<'_>> {
-        let (room, most) = self.group_kib.as_ref()?;
-        let kib = || (bytes() >> 10).min((*most).into()) as u32;
-        room.acquire_many(Some(kib()).filter(|&kib| kib > 0)?).await.ok().filter(|_| kib() > 0)
+    pub(crate) fn group_room(&self) -> Option<&GroupRoom> {
+        self.group_room.as_deref()
     }
 
     pub(crate) fn hedges(&self) -> bool {

@@ -1,0 +1,76 @@
+//! Bounds the blocks that reads of pages have under way.
+//!
+//! A read holds each block of its group until the last has come, and the tier gives some far sooner than the store gives
+//! others. A block that has left the cache meanwhile is counted by nobody.
+
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
+
+/// What a block's transfer takes beside its bytes.
+const TRANSFER_BYTES: u64 = 8 << 10;
+
+/// Its clones share the room, and take turns while that is short.
+pub struct GroupRoom {
+    kib: Arc<Semaphore>,
+    kib_max: u32,
+    turn: Mutex<()>,
+}
+
+impl Clone for GroupRoom {
+    fn clone(&self) -> Self {
+        Self { kib: self.kib.clone(), kib_max: self.kib_max, turn: Mutex::default() }
+    }
+}
+
+impl GroupRoom {
+    pub fn new(bytes: u64) -> Self {
+        let kib_max = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
+        Self { kib: Semaphore::new(kib_max as usize).into(), kib_max, turn: Mutex::default() }
+    }
+
+    /// Waits for room for the blocks that are missing, by their lengths. Another read may send for them meanwhile.
+    pub(crate) async fn take<I: Iterator<Item = u32>>(
+        &self,
+        missing: impl Fn() -> I,
+    ) -> Option<SemaphorePermit<'_>> {
+        let kib = || {
+            let bytes: u64 = missing().map(|length| u64::from(length) + TRANSFER_BYTES).sum();
+            Some((bytes >> 10).min(self.kib_max.into()) as u32).filter(|&kib| kib > 0)
+        };
+        if let Ok(room) = self.kib.try_acquire_many(kib()?) {
+            return Some(room);
+        }
+        let wait = async {
+            let _turn = self.turn.lock().await;
+            self.kib.acquire_many(kib()?).await.ok().filter(|_| kib().is_some())
+        };
+        Box::pin(wait).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::future::join_all;
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_waits_behind_one_read_of_another_however_many_that_has() {
+        let busy = GroupRoom::new(100 << 10);
+        let (quiet, block) = (busy.clone(), || [90 << 10].into_iter());
+        let first = busy.take(block).await;
+        let hold = async |_| {
+            let _room = busy.take(block).await;
+            tokio::task::yield_now().await;
+        };
+        let (mut backlog, mut lone) = (pin!(join_all((0..20).map(hold))), pin!(quiet.take(block)));
+        assert!(poll!(&mut backlog).is_pending() && poll!(&mut lone).is_pending());
+        drop(first);
+        assert!(poll!(&mut backlog).is_pending() && poll!(&mut backlog).is_pending());
+        assert!(poll!(&mut lone).is_ready());
+    }
+}
