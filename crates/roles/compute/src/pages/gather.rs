@@ -23,7 +23,7 @@ const GATHERING_BYTES_MAX: usize = 64 << 20;
 /// Of one database's requests that have many leaves on its shelf.
 pub const RECALLS_AT_ONCE: usize = 2;
 const MANY_LEAVES: usize = 32;
-/// Such a request waits for a commit if this many writers are in line, but not for a long transaction.
+/// Such a request waits while this many writers are in line, but not for a long transaction.
 const WAITERS_MAX: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(2);
 const PAUSES_MAX: u32 = 50;
@@ -128,10 +128,11 @@ impl Pages {
     async fn turn_to_recall(&self) -> Option<SemaphorePermit<'_>> {
         self.versions().resident().shelf()?;
         let turn = self.recall_turns.acquire().await.ok();
-        let tip = self.versions().tip();
+        // Once more have committed than there are turns, the line would only be growing by other requests.
+        let last = self.versions().tip().position.0 + RECALLS_AT_ONCE as u64;
         let is_early = |_: &u32| {
             let versions = self.versions();
-            versions.waiters() >= WAITERS_MAX && versions.tip() == tip
+            versions.waiters() >= WAITERS_MAX && versions.tip().position.0 <= last
         };
         for _ in (0..PAUSES_MAX).take_while(is_early) {
             sleep(PAUSE).await;
