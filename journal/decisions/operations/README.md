@@ -7,6 +7,7 @@
 - [Going round a fault without a verdict](detours.md)
 - [Health by links, and a leader that the fleet doesn't load](link-health.md)
 - [Failed dumps, local time, the bucket's name and the chart](misreads-and-unsafe-defaults.md)
+- [An old cluster is raised to version 8 as it opens](opening-an-old-cluster.md)
 - [Admitting requests by their wait](overload.md)
 - [Promises that changed, and pages that disagreed](promises-that-changed.md)
 - [A compute that has ended in order is retired unasked](retiring-a-compute-that-has-ended.md)

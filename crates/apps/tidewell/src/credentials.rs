@@ -103,8 +103,7 @@ fn rotate_file(file: &Path, step: RotationStep, roles: bool) -> Result<()> {
         RotationStep::Use => "Then give your tools its new admin_token, and run this with `--rotate drop`.",
         RotationStep::Drop => "The old secret and admin token are then refused.",
         RotationStep::EndOldTokens => {
-            "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made. \
-             If the upgrade to version 8 isn't final, finalize it, so that teams can add keys again."
+            "Tokens and signing keys from before the last rotation are then refused, as are those that such tokens made."
         }
     };
     println!("Changed {}. {advice}, and restart the nodes in turn. {then}", file.display());

@@ -81,12 +81,8 @@ impl Candidate {
     }
 }
 
-/// Has a compute suspend a primary, as [`crate::fleet::HandOn`] does. It is refused unless that loses nothing: no
-/// transaction, and no stream's temporary objects.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MovePrimary(pub DatabaseId);
-
-/// As [`MovePrimary`], but the placement's compute becomes the owner in the same step. The placement is of the awake row.
+/// Has a compute hand a primary to the placement's compute, in one step. The placement is of the awake row. It is refused
+/// unless that loses nothing: no transaction, and no stream's temporary objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bequeath(pub Placement);
 
@@ -111,7 +107,6 @@ pub struct MoveLog {
 
 crate::calls! {
     0x04d1: Weigh => Option<Burdens>, from [Catalog];
-    0x04d2: MovePrimary => Result<(), ComputeError>, from [Catalog];
     0x04d3: MoveLog => bool, from [Catalog];
     0x04d4: Bequeath => Result<(), ComputeError>, from [Catalog];
     0x04d5: AskHeir => Result<(), ComputeError>, from [Compute];

@@ -223,11 +223,7 @@ impl Revocations {
     }
 }
 
-/// Reads a team, with the keys that still work.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadKeyring(pub String);
-
-/// The same, without the tokens and signing keys that have ended with their secrets.
+/// Reads a team and its keys, without the tokens and signing keys that have ended with their secrets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadKeyringUnder {
     pub team: String,
@@ -259,7 +255,6 @@ pub struct Renewal {
 
 crate::calls! {
     0x014c: RenewLeases => Answer<Renewal>, from [Gateway, Compute];
-    0x0148: ReadKeyring => Answer<Option<(crate::team::Team, Keyring)>>, from [Gateway];
     0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>, from [Gateway];
     0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>, from [Gateway, Compute];
 }

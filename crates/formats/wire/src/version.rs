@@ -14,11 +14,9 @@ use crate::catalog::Answer;
 pub struct Version(pub u16);
 
 impl Version {
-    /// The oldest that a cluster of the release before this one can be at.
-    pub const OLDEST: Self = Self(6);
-    /// [Usage](crate::row::Usage) counts requests and errors.
-    pub const COUNTS_REQUESTS: Self = Self(7);
-    /// What release 0.3.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
+    /// That of the release before. An older cluster is raised to it as it opens, so nothing waits for it.
+    pub const OLDEST: Self = Self::RELEASE_0_3;
+    /// What release 0.3.0 adds. Only the replay of older commands still asks for it.
     pub const RELEASE_0_3: Self = Self(8);
     /// What release 0.4.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
     pub const RELEASE_0_4: Self = Self(9);
@@ -86,7 +84,7 @@ pub enum Misfit {
     TooOld { newest: Version, required: Version },
     #[error(
         "its release needs version {oldest} or later, but the cluster is at version {in_use}. \
-         Upgrade one release at a time, and run `tidewell upgrade finalize` after each"
+         Stop every node, and then start them all on the newer release"
     )]
     TooNew { oldest: Version, in_use: Version },
 }

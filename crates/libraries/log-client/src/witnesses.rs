@@ -12,7 +12,6 @@ use std::time::Duration;
 use tidewell_core::{DatabaseId, NodeName, Position, SegmentId};
 use tidewell_wire::fleet::{Fleet, NodeInfo, NodeState, Role};
 use tidewell_wire::log::{KeepReceipts, ReadReceipts};
-use tidewell_wire::version::Version;
 use tidewell_writer::{Input, Parties};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -70,11 +69,7 @@ fn choose(fleet: &Fleet, own: &NodeInfo, is_stuck: bool, parties: &Parties) -> B
 impl Shared {
     pub fn tell_witnesses(self: &Arc<Self>, parties: &Parties, add: impl Fn(&mut Unsent)) {
         let own = &self.node.info;
-        let witnesses = match self.node.versions().may_use(Version::RELEASE_0_3) {
-            true => choose(&self.node.fleet(), own, self.receipts.is_stuck(), parties),
-            false => [own.name.clone()].into(),
-        };
-        for witness in witnesses {
+        for witness in choose(&self.node.fleet(), own, self.receipts.is_stuck(), parties) {
             add(self.unsent.lock().entry(witness).or_insert_with_key(|witness| {
                 tokio::spawn(self.clone().supply(witness.clone()));
                 Unsent::default()

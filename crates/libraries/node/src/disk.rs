@@ -91,7 +91,7 @@ pub fn make_folder(folder: &Path) -> anyhow::Result<()> {
 }
 
 /// A new folder needs a little room.
-fn outwait_full_disk<T>(
+pub(crate) fn outwait_full_disk<T>(
     complain: impl Fn(&anyhow::Error),
     work: impl Fn() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {

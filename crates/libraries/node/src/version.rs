@@ -4,9 +4,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewell_core::Format;
 use tidewell_wire::version::{ClusterVersion, Version, Versions};
 use tokio::sync::watch;
 
+use crate::disk::{outwait_full_disk, write_atomically};
 use crate::{Node, NodeArgs, read_label, refuse};
 
 const FILE: &str = "version";
@@ -15,14 +17,21 @@ pub fn recorded_version(folder: &Path) -> std::io::Result<Option<ClusterVersion>
     read_label(&folder.join(FILE))
 }
 
-pub fn load(args: &NodeArgs) -> std::io::Result<Versions> {
-    let versions = Versions {
-        newest: args.newest_version.map_or(Version::NEWEST, Version),
-        cluster: recorded_version(&args.data_dir)?,
-        ..Versions::default()
-    };
+/// A folder from before this release's oldest version is raised to that, before the node does anything else.
+pub fn load(args: &NodeArgs) -> anyhow::Result<Versions> {
+    let newest = args.newest_version.map_or(Version::NEWEST, Version);
+    let (oldest, recorded) = (Version::OLDEST.min(newest), recorded_version(&args.data_dir)?);
+    let versions =
+        Versions { oldest, newest, cluster: recorded.map(|it| it.merged(ClusterVersion::at(oldest))) };
     if let Some(cluster) = versions.cluster {
         require_fit(&versions, cluster);
+        if recorded != Some(cluster) {
+            let complain = |error: &_| tracing::warn!(%error, "waiting for room on the disk");
+            outwait_full_disk(complain, || {
+                Ok(write_atomically(&args.data_dir.join(FILE), &cluster.encode())?)
+            })?;
+            tracing::info!(version = %oldest, "this folder now refuses releases that don't know this version");
+        }
     }
     Ok(versions)
 }

@@ -119,7 +119,7 @@ fn admit(
         let is_muted = database.mutes_copies()
             && (receipt.as_ref().is_none_or(|it| it.is_muted) || !triggers::any_write(connection)?);
         let is_certain = !database.predates_muting() || receipt.as_ref().is_some_and(|it| it.shows_muting(push.mark));
-        let admitted = pushers.admit(push, (stored, receipt), at, database.is_upgrading())?;
+        let admitted = pushers.admit(push, (stored, receipt), at)?;
         let Some((run, repeated)) = admitted else { return Ok(None) };
         let pushing = Pushing {
             run,

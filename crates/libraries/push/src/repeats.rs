@@ -125,7 +125,6 @@ impl Pushers {
         push: Push<'_>,
         (stored, receipt): (Option<Mark>, Option<Receipt>),
         arrival: u64,
-        is_upgrading: bool,
     ) -> Result<Option<(Run, usize)>, Error> {
         let mut clients = self.clients.lock();
         let mut client = clients.get_mut(&key(push.client));
@@ -146,8 +145,8 @@ impl Pushers {
         } else {
             let has_read =
                 client.and_then(|it| it.read).is_some_and(|(mark, at)| mark == stored && at <= arrival);
-            // Release 0.2.0 writes no receipt, and runs every push.
-            if !has_read && receipt.is_none() && !is_upgrading {
+            // Release 0.2.0 wrote marks with no receipt.
+            if !has_read && receipt.is_none() {
                 return Err(overlap());
             }
             let earlier = receipt.filter(|_| !has_read);

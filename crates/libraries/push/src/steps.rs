@@ -38,9 +38,6 @@ pub trait Target {
 
     /// Whether it was made before that began, so that some copies may have its triggers whole.
     fn predates_muting(&self) -> bool;
-
-    /// Whether its last primary may have been of release 0.2.0.
-    fn is_upgrading(&self) -> bool;
 }
 
 impl dyn Steps + '_ {

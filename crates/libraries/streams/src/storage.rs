@@ -70,11 +70,6 @@ pub trait StreamStorage: Storage {
     fn predates_muting(&self) -> bool {
         false
     }
-
-    /// Whether its last primary may have been of release 0.2.0.
-    fn is_upgrading(&self) -> bool {
-        false
-    }
 }
 
 impl StreamStorage for MemoryStorage {}

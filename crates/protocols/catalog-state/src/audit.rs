@@ -14,6 +14,7 @@ use tidewell_wire::audit::{AuditEntry, CallId, CallKind, ReadAudit};
 
 use crate::read::PAGE_MAX;
 use crate::table::{collect_from, decode, load};
+use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, read};
 
 /// A queue keeps at least this many in the table.
@@ -97,7 +98,7 @@ fn join_queue(table: &mut impl TableMut, team: &str, queue: CallKind, id: CallId
     table.put(&keys::with_call(&key, id), &[]);
     start = start.min(id);
     let mut excess = Vec::new();
-    if length >= AUDIT_QUEUE_LENGTH && queue != CallKind::Routine && read::is_0_3(table) {
+    if length >= AUDIT_QUEUE_LENGTH && queue != CallKind::Routine && is_0_3(table) {
         archive::LongQueue { team: team.into(), kind: queue }.list(table);
     } else if length >= AUDIT_QUEUE_LENGTH + BATCH as u64 {
         excess = oldest(table, &key, start);

@@ -40,7 +40,7 @@ impl Format for Revoked {
 pub fn keyring(table: &impl Table, now: Timestamp, team: &str) -> Option<(Team, Keyring)> {
     let team = read::team(table, team)?;
     let StoredKeyring(mut ring) = load(table, &keys::keyring(&team.name)).unwrap_or_default();
-    // Members of the release before keep every key under such an epoch, and all members must do the same.
+    // Before version 8 every key was kept under such an epoch, and a replay must do the same.
     let keeps_all = !is_0_3(table) && team.token_epoch.is_multiple_of(first_token_epoch(1));
     let first = if keeps_all { 0 } else { unsuspended_epoch(table, &team) };
     ring.keys.retain(|key| match &key.purpose {

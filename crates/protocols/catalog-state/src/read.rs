@@ -31,7 +31,7 @@ pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
 use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{OVERSTAY_MS_MAX, list_trash, trashed};
-pub use crate::version::{is_0_3, is_0_4, version};
+pub use crate::version::{is_0_4, version};
 use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
 
 /// The most that one page of a list holds.

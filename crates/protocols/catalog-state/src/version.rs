@@ -12,8 +12,8 @@ pub fn version(table: &impl Table) -> Option<ClusterVersion> {
     load(table, keys::VERSION)
 }
 
-/// Whether commands do what release 0.3.0 has them do.
-pub fn is_0_3(table: &impl Table) -> bool {
+/// Whether commands do what release 0.3.0 has them do. Only those of an older log or backup don't.
+pub(crate) fn is_0_3(table: &impl Table) -> bool {
     version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3)
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use tidewell_core::{NodeName, Position};
 use tidewell_wire::log::{HURRY_LASTS, Reply, Request};
 use tidewell_wire::row::{Member, Segment};
-use tidewell_wire::version::Version;
 
 use crate::machine::{Context, Parties, backoff, earliest};
 use crate::patience::{Patience, SILENT_AFTER};
@@ -177,13 +176,9 @@ impl Replication {
         self.of_quorum(|member| member.synced)
     }
 
-    /// How far three disks know the segment to reach. Until page servers keep receipts two must do, or a dead member
-    /// beside the compute's stalled disk would stop the answers.
-    pub fn witnessed(&self, cx: &Context<'_>) -> Position {
-        match (cx.may_use)(Version::RELEASE_0_3) {
-            true => self.on_all().max(self.witnessing.kept()),
-            false => self.synced(),
-        }
+    /// How far three disks know the segment to reach.
+    pub fn witnessed(&self) -> Position {
+        self.on_all().max(self.witnessing.kept())
     }
 
     fn on_all(&self) -> Position {

@@ -478,7 +478,7 @@ impl Writer {
         }
         if self.witnessed < self.commit {
             let commit = self.commit;
-            let witnessed = self.segments().map(|it| it.witnessed(cx)).fold(commit, Position::min);
+            let witnessed = self.segments().map(|it| it.witnessed()).fold(commit, Position::min);
             self.witnessed = self.witnessed.max(witnessed);
             self.reannounce_at = Some(cx.now + REANNOUNCE_AFTER);
         }

@@ -20,7 +20,7 @@ use tidewell_wire::fleet::{
     DoZonesBind, FindProbe, Heartbeat, IsLogNeeded, ListNodes, ReadNode, Role, Suspect,
 };
 use tidewell_wire::homes::{AgeElsewhere, Departed, FindHome};
-use tidewell_wire::keyring::{ReadKeyring, ReadRevocations};
+use tidewell_wire::keyring::ReadRevocations;
 use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds, RecordStamp};
 use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
@@ -215,7 +215,6 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         })
         .call(|leader, ListRunning| async move { Ok(leader.member.state.read(read::running_migrations)) })
         .read(|table, ReadTeam(name)| read::team(table, &name))
-        .read(|table, ReadKeyring(team)| read::keyring(table, Timestamp::now(), &team))
         .call(|leader, request| async move {
             leader.member.barrier.pass().await?;
             leader.record_first_secrets().await?;
@@ -345,10 +344,10 @@ async fn date_deletion(leader: &Leader) -> Answer<()> {
     let (node, proposer) = (&leader.member.node, &leader.member.proposer);
     match node.held_jump_ms().await.filter(|ms| ms.unsigned_abs() <= read::OVERSTAY_MS_MAX) {
         Some(..=0) => Ok(()),
-        Some(ms) if node.versions().may_use(Version::RELEASE_0_3) => {
+        Some(ms) => {
             proposer.propose(Op::TrashFrom(Timestamp(Timestamp::now().0 + ms as u64))).await.map(drop)
         }
-        _ => {
+        None => {
             let reason = "the clocks of the catalog's members disagree or have just jumped, so a deletion can't be dated. Put them right";
             Err(CatalogError::Unavailable(reason.into()))
         }

@@ -24,7 +24,6 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::compute::{ComputeError, Token};
 use tidewell_wire::page::{Describe, PageError};
 use tidewell_wire::sync::{CopyPages, OwedMark};
-use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use crate::database::Database;
@@ -47,10 +46,8 @@ impl Database {
         let primary = self.primary().ok_or(ComputeError::NotHere)?;
         let (_turn, mut marks) = (self.marks.turn.lock().await, Vec::new());
         let note = async {
-            if self.context().node.versions().may_use(Version::RELEASE_0_3) {
-                let read = self.read_marks().await.map(Some).or_else(unless_lasting)?;
-                marks = read.unwrap_or_else(|| vec![OwedMark::unknown()]);
-            }
+            let read = self.read_marks().await.map(Some).or_else(unless_lasting)?;
+            marks = read.unwrap_or_else(|| vec![OwedMark::unknown()]);
             if !marks.is_empty() {
                 marks.extend_from_slice(&self.claim().row().extras.owed_marks);
                 let mut noted = OwedMark::for_a_row(&marks);

@@ -7,7 +7,7 @@ use tidewell_net::{Link, Router};
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
-use tidewell_wire::balance::{AskHeir, Bequeath, MovePrimary};
+use tidewell_wire::balance::{AskHeir, Bequeath};
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{
     Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, SqlOnce, Survey, Suspend,
@@ -69,11 +69,8 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, Vouch(database)| inspection::vouch(host, database)))
         .call(on(host, |host, Suspend(target)| async move { host.suspend(target).await }))
         .call(on(desk, |desk, HandOn(target)| departure::hand_on(desk, target, Cause::Drain)))
-        .call(on(desk, |desk, MovePrimary(database)| {
-            departure::hand_on(desk, Target::awake(database, false), Cause::Balance(None))
-        }))
         .call(on(desk, |desk, Bequeath(heir)| {
-            departure::hand_on(desk, Target::awake(heir.row.id, false), Cause::Balance(Some(heir.into())))
+            departure::hand_on(desk, Target::awake(heir.row.id, false), Cause::Balance(heir.into()))
         }))
         .call(on(host, |host, AskHeir(placement)| async move { host.could_inherit(&placement).await }))
         .call(on(host, |host, call| host.inherit(call)))

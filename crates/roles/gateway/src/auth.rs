@@ -22,7 +22,7 @@ use tidewell_feed::Selection;
 use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
-use tidewell_wire::keyring::{Keyring, Kind, ReadKeyring, ReadKeyringUnder};
+use tidewell_wire::keyring::{Keyring, Kind, ReadKeyringUnder};
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::Team;
 
@@ -33,7 +33,7 @@ pub use self::public_keys::KINDS_OF_KEY;
 use self::recoveries::Recoveries;
 pub use self::secrets::{Secret, Secrets};
 use crate::failure::{Failure, Result};
-use crate::gateway::is_0_3;
+
 use crate::server::Place;
 
 /// How far a compute's reading of the cluster's clock may be behind this gateway's.
@@ -56,13 +56,7 @@ pub fn bearer_in(authorization: &[u8]) -> Option<&str> {
 /// A team, with the keys that still work.
 pub async fn read_keyring(node: &Node, team: &str) -> Result<Option<(Team, Keyring)>> {
     let (team, accepted) = (team.into(), node.credentials.signing_fingerprints());
-    Ok(match is_0_3(node).await? {
-        true => node.catalog.call(&ReadKeyringUnder { team, accepted }).await?,
-        false => node.catalog.call(&ReadKeyring(team)).await?.map(|(team, mut ring)| {
-            ring.keys.retain(|key| key.kind() != Kind::Signer || !node.credentials.has_ended_tokens());
-            (team, ring)
-        }),
-    })
+    Ok(node.catalog.call(&ReadKeyringUnder { team, accepted }).await?)
 }
 
 pub struct Authority {

@@ -50,18 +50,10 @@ pub struct Gateway {
     pub tasks: TaskTracker,
 }
 
-/// Whether what release 0.3.0 added may be sent. It asks the catalog before it says no, since a gateway that has just
+/// Whether what release 0.4.0 added may be sent. It asks the catalog before it says no, since a gateway that has just
 /// started may not have heard.
-pub async fn is_0_3(node: &Node) -> crate::failure::Result<bool> {
-    may_use(node, Version::RELEASE_0_3).await
-}
-
-/// The same for release 0.4.0.
 pub async fn is_0_4(node: &Node) -> crate::failure::Result<bool> {
-    may_use(node, Version::RELEASE_0_4).await
-}
-
-async fn may_use(node: &Node, version: Version) -> crate::failure::Result<bool> {
+    let version = Version::RELEASE_0_4;
     Ok(node.versions().may_use(version) || node.catalog.call(&ReadVersion).await?.in_use >= version)
 }
 

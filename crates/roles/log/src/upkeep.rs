@@ -16,7 +16,6 @@ use tidewell_wire::log::{EndWakes, ListLeft, PollRows};
 use tidewell_wire::page::UploadSoon;
 use tidewell_wire::rebuild::{Uploaded, lineage};
 use tidewell_wire::row::Row;
-use tidewell_wire::version::Version;
 
 use crate::server::Server;
 
@@ -74,7 +73,7 @@ pub fn poll(server: &Arc<Server>, databases: Vec<DatabaseId>) {
                 let forget = forget_if_left(server.clone(), owner, ListLeft(segments));
                 tokio::spawn(tokio::time::timeout(RECOVERY_TIME_MAX, forget));
             }
-            if !dead_wakes.is_empty() && server.node.versions().may_use(Version::RELEASE_0_3) {
+            if !dead_wakes.is_empty() {
                 server.node.catalog.call(&EndWakes(dead_wakes)).await.ok();
             }
         }

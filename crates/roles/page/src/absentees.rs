@@ -11,7 +11,6 @@ use tidewell_core::{DatabaseId, NodeName};
 use tidewell_node::Node;
 use tidewell_wire::catalog::{Command, ListAbsentees};
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
-use tidewell_wire::version::Version;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -32,10 +31,6 @@ fn silent(fleet: &Fleet) -> BTreeSet<NodeName> {
     nodes.map(|node| node.info.name.clone()).collect()
 }
 
-fn are_noted(node: &Node) -> bool {
-    node.versions().may_use(Version::RELEASE_0_3)
-}
-
 impl Absentees {
     /// An erased database is about to be listed, perhaps for the last time.
     pub async fn note(self: &Arc<Self>, node: &Arc<Node>, database: DatabaseId) {
@@ -45,15 +40,12 @@ impl Absentees {
         }
         let noted = tokio::spawn(async move {
             let note = Command::NoteAbsentees { database, nodes };
-            while !are_noted(&own) || own.catalog.call(&note).await.is_err() {
+            while own.catalog.call(&note).await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
             absentees.has_more.notify_one();
         });
-        // No erasure waits for an upgrade to be final.
-        if are_noted(node) {
-            noted.await.ok();
-        }
+        noted.await.ok();
     }
 
     /// Runs for as long as the process does. The next listing is `again_ms` away, and notes whoever is silent then.
@@ -61,7 +53,7 @@ impl Absentees {
         let mut fleet = node.watch_fleet();
         loop {
             let still = silent(&fleet.borrow_and_update());
-            if !are_noted(node) || !recall(node, &still, again_ms).await {
+            if !recall(node, &still, again_ms).await {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }

@@ -36,8 +36,9 @@ pub async fn count_failing(server: &Server) -> ! {
     loop {
         let all = server.all_attached();
         server.metrics.failing_databases.set(all.iter().filter(is_failing).count() as i64);
-        let stopped =
-            all.into_iter().filter(|it| it.row().extras.lost.is_some() || vouching::is_stopped(server, it));
+        let stopped = all
+            .into_iter()
+            .filter(|it| it.row().extras.lost.is_some() || it.row().extras.lost_object.is_some());
         server.metrics.stopped_databases.set(stopped.count() as i64);
         tokio::time::sleep(COUNT_FAILING_EVERY).await;
     }

@@ -62,8 +62,6 @@ pub struct Demands {
     pub records_first: bool,
     /// Commits are refused until this position has its checkpoint, which leaves a lost object behind.
     pub fresh_start: Position,
-    /// Every node can read a log that has large transactions and restores.
-    pub may_log_pointers: bool,
 }
 
 impl Demands {
@@ -193,12 +191,12 @@ pub fn next_chore(row: &Row, backlog: &Backlog, demands: &Demands, now: Timestam
     let tidy_at = due.into_iter().chain(demands.sweep_at).min();
 
     // A fresh start can skip only the commits that go up with the records.
-    if demands.may_log_pointers && backlog.uploadable < backlog.applied.min(demands.fresh_start.previous()) {
+    if backlog.uploadable < backlog.applied.min(demands.fresh_start.previous()) {
         Chore::LogPointer
     } else if let Some(time) = demands.checkpoint_after.filter(|&time| now < time) {
         match log_is_due(backlog, demands, now) || at_rest && backlog.uploadable > backlog.uploaded {
             true => Chore::Upload(Depth::Log),
-            false if demands.may_log_pointers && backlog.uploadable < backlog.applied => Chore::LogPointer,
+            false if backlog.uploadable < backlog.applied => Chore::LogPointer,
             false => Chore::Wait(demands.next_look(now).into_iter().chain([time]).min()),
         }
     } else if at_rest && (unuploaded || !backlog.settled) && !demands.memory_pressure {

@@ -130,10 +130,7 @@ impl Station {
     pub fn demands(&self) -> Demands {
         let Terms { upload_age_ms, grace_ms, .. } = self.terms();
         self.amend(|demands| demands.follow_clock(Timestamp::now(), upload_age_ms, grace_ms));
-        Demands {
-            may_log_pointers: self.server.node.versions().may_use(Version::RELEASE_0_3),
-            ..self.database.demands()
-        }
+        self.database.demands()
     }
 
     pub fn amend(&self, change: impl FnOnce(&mut Demands)) {
@@ -148,7 +145,7 @@ impl Station {
             .iter()
             .map(|owner| &owner.process)
             .chain(row.replicas.iter().map(|replica| &replica.process));
-        let answers = computes.filter(|_| node.versions().may_use(Version::RELEASE_0_3)).map(|compute| {
+        let answers = computes.map(|compute| {
             timeout(SNAPSHOTS_TIME, node.link(&compute.node).call(&ReadOldestSnapshot(row.id)))
         });
         let answers = join_all(Vec::from_iter(answers)).await;

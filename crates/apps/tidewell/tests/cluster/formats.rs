@@ -17,6 +17,7 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, eventually};
+use tidewell_wire::version::Version;
 use tokio::net::TcpSocket;
 use tokio::process::Command;
 
@@ -114,6 +115,8 @@ async fn check(archive: &Path) {
             assert_eq!(doubts, [has_notes, !has_notes, false], "{archive:?}: {report}");
             cluster.api().post("rebuild/accept", json!({"tokens": "keep", "allow_deletion": true})).await;
         }
+        let version = cluster.api().get("upgrade").await["cluster_version"].as_u64().unwrap();
+        assert!(version >= Version::OLDEST.0.into(), "{archive:?} is still at version {version}");
         check_databases(&cluster, &expected).await;
     }
 }

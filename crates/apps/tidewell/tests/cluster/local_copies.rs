@@ -1,6 +1,7 @@
 //! The promises for a local copy, in both protocols. `clients::sync` has the published clients.
 
 mod added_columns;
+mod formula;
 mod partial;
 mod rights;
 mod stops;

@@ -10,7 +10,7 @@ use tidewell_core::{DatabaseId, DiskId, Incarnation, Position, SegmentId};
 use tidewell_net::{CallError, Identity, Link, Network, Router};
 use tidewell_node::RoleCredentials;
 use tidewell_testkit::{Cluster, eventually};
-use tidewell_wire::catalog::{CatalogError, Command, Commands};
+use tidewell_wire::catalog::{Applied, CatalogError, Command, Commands};
 use tidewell_wire::fleet::{Greet, NodeInfo, Role};
 use tidewell_wire::guard::Guard;
 use tidewell_wire::log::{Request, ToLog};
@@ -27,12 +27,20 @@ fn role_file(cluster: &Cluster, role: Role) -> PathBuf {
 }
 
 /// A link to a node from a process that has only this role's file.
-fn link_as(cluster: &Cluster, role: Role, to: &str) -> Link {
+pub fn link_as(cluster: &Cluster, role: Role, to: &str) -> Link {
     let keys = RoleCredentials::load(&role_file(cluster, role), role).unwrap().link_keys().unwrap();
     let process = Process { node: "tester".into(), incarnation: Incarnation::random() };
     let network = Network::new(Identity { keys, ..Identity::new(process, "") });
     network.route(Router::new());
     network.link_to_whoever_has(&cluster.node(to).address)
+}
+
+/// Sends the catalog a command as a gateway of an older release did.
+pub async fn send_as_gateway(cluster: &Cluster, command: Command) -> Applied {
+    let link = link_as(cluster, Role::Gateway, &cluster.catalog_leader().await);
+    let applied = link.call(&command).await.unwrap().unwrap();
+    assert_eq!(applied.verdict, Ok(()));
+    applied
 }
 
 /// Which of these calls the other end has refused. It sends a refusal before it reads on, so a ping's answer comes later.
@@ -91,16 +99,7 @@ fn the_declarations_keep_the_roles_narrow() {
     let log_nodes = "AddNotes AwaitBackup EndWakes FromLog IsLogNeeded ListLeft PollRows ReadBackup ReadRoster ReadStamp \
                      RecordStamp Recover Route ToLog UploadSoon";
     assert_eq!(&of(Role::Log) - &of(Role::Store), log_nodes.split(' ').collect());
-    for name in [
-        "Sql",
-        "SqlOnce",
-        "SqlMore",
-        "Restore",
-        "ReadKeyring",
-        "ReadKeyringUnder",
-        "ReadMigrations",
-        "Finalize",
-    ] {
+    for name in ["Sql", "SqlOnce", "SqlMore", "Restore", "ReadKeyringUnder", "ReadMigrations", "Finalize"] {
         assert_eq!(
             Vec::from_iter(Role::ALL.into_iter().filter(|role| of(*role).contains(name))),
             [Role::Gateway],

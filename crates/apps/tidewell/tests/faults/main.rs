@@ -26,6 +26,7 @@ fn lab_options() -> lab::Options {
     lab::Options {
         tidewell: env!("CARGO_BIN_EXE_tidewell").into(),
         older_tidewell: None,
+        older_version: tidewell_wire::version::Version::OLDEST.0,
         log_disk_limit_mb: 32,
         power_loss: false,
         torn_writes: false,

@@ -54,7 +54,6 @@ const STORE: NodeId = 0;
 const STORE_ACCESS_KEY: &str = "lab";
 const SKEW_S_MAX: i32 = 300;
 const METRICS_PORT: u16 = 9503;
-const OLDEST_VERSION: u16 = 6;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "lab")]
@@ -62,9 +61,12 @@ pub struct Options {
     /// The `tidewell` binary
     #[arg(long, value_name = "FILE", default_value = "target/release/tidewell")]
     pub tidewell: PathBuf,
-    /// The release that the episode `upgrades` starts from [default: --tidewell, told to know only its oldest version]
+    /// The release that the episode `upgrades` starts from [default: --tidewell, told to know only --older-version]
     #[arg(long, value_name = "FILE")]
     pub older_tidewell: Option<PathBuf>,
+    /// The version that the episode `upgrades` starts from, without --older-tidewell
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    pub older_version: u16,
     /// Each log node's limit. A small one brings stalls, refusals and large transactions within reach
     #[arg(long, value_name = "MB", default_value_t = 32)]
     pub log_disk_limit_mb: u64,
@@ -349,7 +351,7 @@ impl Lab {
             words.push("--rebuild".into());
         }
         if node.is_older() && self.options.older_tidewell.is_none() {
-            words.push(format!("--newest-version={OLDEST_VERSION}"));
+            words.push(format!("--newest-version={}", self.options.older_version));
         }
         let paths = [("--data-dir", node.dir.clone()), ("--credentials", self.dir.join("credentials.json"))];
         let paths = paths.into_iter().flat_map(|(option, path)| [option.into(), path.into()]);

@@ -48,6 +48,7 @@ mod misled_rebuilds;
 mod needed_waits;
 mod node_names;
 mod old_buckets;
+mod old_clusters;
 mod old_disks;
 mod old_disks_under_a_writer;
 mod old_replicas;

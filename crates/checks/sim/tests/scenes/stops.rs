@@ -1,4 +1,4 @@
-//! The stops of embedded replicas, through a catalog that forgets, an upgrade, expiry and changes of token.
+//! The stops of embedded replicas, through a catalog that forgets, expiry and changes of token.
 
 use serde_json::{Value, json};
 use tidewell_faults::client::Client;
@@ -10,7 +10,7 @@ use tidewell_testkit::{Database, eventually};
 use crate::forgetful_catalog::{blind_the_witnesses, forget, start, until_it_serves, was_rebuilt};
 use crate::slow_logs::AWAKE;
 use crate::two_histories::{commit_past_the_old_end, commit_what_will_be_lost, lose_it, set_up};
-use crate::upgrades::{is_in_use, play_before_finalizing};
+
 use crate::{api, play_with, play_without_detours};
 
 const ROWS: u64 = 40;
@@ -144,49 +144,6 @@ fn a_generation_ends_while_the_store_takes_no_writes() {
         let stray = LocalCopy { frames: 2, ..new_replica(lab).await };
         assert!(caught_up(&lab.session.client, &stray).await.generation > stray.generation);
     });
-}
-
-fn upgrade_replicas(has_new_token: bool) {
-    play_before_finalizing(async move |lab, api| {
-        let (shop, client) = (api.database("shop"), &lab.session.client);
-        fill(&shop).await;
-        let mut copies = vec![new_replica(lab).await];
-        for (row, commits) in (0..).zip([1, 62, 64, 5, 0]) {
-            for _ in 0..commits {
-                change(&shop, row).await;
-            }
-            copies.push(caught_up(client, &copies[0]).await);
-        }
-        api.post("upgrade/finalize", Value::Null).await;
-        let mut follower = copies[0].clone();
-        for _ in 0..20 {
-            change(&shop, 10).await;
-            follower = caught_up(client, &follower).await;
-            sleep_ms(300).await;
-        }
-        eventually("the new version is in use", async || is_in_use(&api).await).await;
-        sleep_ms(2000).await;
-        follower = caught_up(client, &follower).await;
-        for _ in 0..70 {
-            change(&shop, 11).await;
-        }
-        assert_eq!(caught_up(client, &follower).await.generation, follower.generation);
-        let client = if has_new_token { &new_reader(lab).await } else { client };
-        for copy in copies {
-            let received = caught_up(client, &copy).await.pages_received;
-            assert!(has_new_token || received < ROWS as usize, "{received} pages");
-        }
-    });
-}
-
-#[test]
-fn replicas_from_before_the_upgrade_go_on_with_only_what_changed() {
-    upgrade_replicas(false);
-}
-
-#[test]
-fn replicas_from_before_the_upgrade_go_on_with_a_later_token() {
-    upgrade_replicas(true);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use crate::api;
 use crate::old_buckets::{copy, recover};
 use crate::rebuilds::{backup, holds, rebuild, rebuild_from};
 
-/// On a cluster of version 6, whose nodes have all gone forward.
+/// On a cluster of version 8, whose nodes have all gone forward.
 pub fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'static) {
     tidewell_sim::scene(0..2, async move |dir| {
         let options = lab::Options { power_loss: true, episodes: vec![Episode::Upgrades], ..defaults() };
@@ -26,7 +26,7 @@ pub fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'stat
             let status = api.call("GET", "upgrade", Value::Null).await.unwrap_or_default();
             status["nodes"]
                 .as_array()
-                .is_some_and(|all| all.iter().all(|it| it["newest_version"].as_u64() > Some(6)))
+                .is_some_and(|all| all.iter().all(|it| it["newest_version"].as_u64() > Some(8)))
         };
         eventually("all run the new release", are_upgraded).await;
         assert!(lab.require_health().await);
@@ -35,25 +35,21 @@ pub fn play_before_finalizing(script: impl AsyncFnOnce(&Lab, Api) + Send + 'stat
 }
 
 pub async fn is_in_use(api: &Api) -> bool {
-    api.get("upgrade").await["cluster_version"] != 6
+    api.get("upgrade").await["cluster_version"] != 8
 }
 
 #[test]
-fn requests_and_errors_count_once_the_backup_has_the_upgrade() {
+fn bytes_sent_count_once_the_backup_has_the_upgrade() {
     play_before_finalizing(async |lab, api| {
-        let counts = async || {
-            let usage = api.get("databases/shop/usage").await;
-            json!([usage["requests"], usage["errors"]])
-        };
+        let count = async || api.get("databases/shop/usage").await["bytes_sent"].as_u64().unwrap();
         let work = async || {
             let shop = api.database("shop");
             shop.value("SELECT 1").await;
-            shop.run("SELECT 2; SELECT 3").await;
-            shop.execute("SELECT * FROM nowhere", &[]).await.unwrap_err();
+
             api.suspend("shop").await;
         };
         work().await;
-        assert_eq!(counts().await, json!([0, 0]));
+        assert_eq!(count().await, 0);
 
         lab.store_faults(json!({"put_error_rate": 1, "put_error_keys": "catalog/backup/"})).await;
         api.post("upgrade/finalize", Value::Null).await;
@@ -64,14 +60,17 @@ fn requests_and_errors_count_once_the_backup_has_the_upgrade() {
         // Each compute hears of it with its next heartbeat.
         sleep_ms(2000).await;
         work().await;
-        assert_eq!(counts().await, json!([3, 1]));
+        let sent = count().await;
+        assert!(sent > 0);
 
         backup(lab).await;
         rebuild(lab).await;
-        assert_eq!(counts().await, json!([3, 1]));
+        assert_eq!(count().await, sent);
         let hours = api.get("usage").await["hours"].take();
-        let total = |name| hours.as_array().unwrap().iter().map(|it| it[name].as_u64().unwrap()).sum::<u64>();
-        assert_eq!(["requests", "errors"].map(total), [3, 1]);
+        assert_eq!(
+            hours.as_array().unwrap().iter().map(|it| it["bytes_sent"].as_u64().unwrap()).sum::<u64>(),
+            sent
+        );
     });
 }
 
@@ -106,17 +105,11 @@ fn a_copy_from_before_the_upgrade_revokes_the_tokens_of_a_rebuild_after_it() {
     });
 }
 
-/// The release before can't revoke tokens whose epochs follow the clock.
 #[test]
-fn a_recovery_that_times_its_epochs_ends_the_way_back() {
+fn a_recovery_keeps_the_way_back() {
     play_before_finalizing(async |lab, api| {
-        let objects = copy(lab).await;
-        rebuild(lab).await;
+        recover(lab, &copy(lab).await, true).await;
         sleep_ms(10_000).await;
-        assert!(!is_in_use(&api).await, "an ordinary rebuild keeps it");
-
-        let report = recover(lab, &objects, true).await;
-        eventually("the upgrade is final", async || is_in_use(&api).await).await;
-        assert!(report.contains("has made the upgrade final"), "{report}");
+        assert_eq!(api.get("upgrade").await["required_version"], 8);
     });
 }

@@ -23,7 +23,7 @@ pub struct Usage {
     pub bytes_written: u64,
     pub rows_read: u64,
     pub rows_written: u64,
-    /// This and `errors` must stay 0 until the cluster uses [`crate::version::Version::COUNTS_REQUESTS`].
+
     pub requests: u64,
     /// The statements that failed.
     pub errors: u64,

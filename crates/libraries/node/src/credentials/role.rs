@@ -185,11 +185,6 @@ impl RoleCredentials {
     pub fn signing_fingerprints(&self) -> Vec<Fingerprint> {
         self.token_secrets.iter().map(|secret| secret.fingerprint).collect()
     }
-
-    /// If so, a signing key whose secret is recorded nowhere may rest on one that has ended.
-    pub fn has_ended_tokens(&self) -> bool {
-        self.fingerprints_ever_used.contains(&Fingerprint::NOBODYS)
-    }
 }
 
 #[test]

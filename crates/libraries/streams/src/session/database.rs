@@ -116,10 +116,6 @@ impl Target for Database {
     fn predates_muting(&self) -> bool {
         self.0.storage.predates_muting()
     }
-
-    fn is_upgrading(&self) -> bool {
-        self.0.storage.is_upgrading()
-    }
 }
 
 impl Guarded for Database {

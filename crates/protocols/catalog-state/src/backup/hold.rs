@@ -111,14 +111,12 @@ pub fn first_epoch(table: &impl Table, era: u64) -> u32 {
     timed_first_epoch(table).unwrap_or(0).max(first_token_epoch(era))
 }
 
-/// Takes the first epoch from the clock, if it has been before or now `may` be. The recovery gets the random `id`.
-pub fn time_first_epoch(table: &mut impl TableMut, now: Timestamp, may: bool, id: u64) {
-    if let Some(last) = timed_first_epoch(table).or(may.then_some(0)) {
-        let first_epoch = next_first_epoch(last, now);
-        table.put(keys::FIRST_EPOCH, &first_epoch.to_be_bytes());
-        let all = [recoveries(table), vec![Recovery { first_epoch, id }]].concat();
-        table.put(keys::RECOVERIES, &Recoveries(all).encode());
-    }
+/// Takes the first epoch from the clock. The recovery gets the random `id`.
+pub fn time_first_epoch(table: &mut impl TableMut, now: Timestamp, id: u64) {
+    let first_epoch = next_first_epoch(timed_first_epoch(table).unwrap_or(0), now);
+    table.put(keys::FIRST_EPOCH, &first_epoch.to_be_bytes());
+    let all = [recoveries(table), vec![Recovery { first_epoch, id }]].concat();
+    table.put(keys::RECOVERIES, &Recoveries(all).encode());
 }
 
 pub fn recoveries(table: &impl Table) -> Vec<Recovery> {
@@ -158,7 +156,7 @@ pub(super) fn forget_suspensions(table: &mut impl TableMut) {
 }
 
 /// Whether a database is in the trash, and held. The backup may lack its undeletion, a lifted expiry or a longer window.
-/// Members of the release before hold only the first two.
+/// Commands from before version 8 held only the first two.
 pub(crate) fn holds_in_trash(table: &impl Table, id: DatabaseId) -> bool {
     table.get(&keys::pin(id, Pin::HOLD)).is_some()
         && read::trashed(table, id).zip(report(table)).is_some_and(|(trashed, report)| {

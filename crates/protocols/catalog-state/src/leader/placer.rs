@@ -24,7 +24,6 @@ use crate::{Entry, RowChange, duties_beyond};
 
 /// How long a placement that no row shows yet is remembered and counted.
 const FLIGHT_TIME: Duration = Duration::from_secs(2);
-const STEERING_LASTS: Duration = Duration::from_secs(30);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
@@ -53,8 +52,7 @@ pub struct Placer {
     /// Each placement in flight, and when it lapses.
     flights: FxHashMap<(DatabaseId, Slot), (NodeName, Duration)>,
     lapses: VecDeque<(Duration, (DatabaseId, Slot))>,
-    /// Where each primary that is being moved should wake, and until when.
-    steered: BTreeMap<DatabaseId, (NodeName, Duration)>,
+
     now: Duration,
     /// From then on no node has any heat or lag left to lose.
     cold_at: Duration,
@@ -82,7 +80,7 @@ impl Placer {
     pub fn tick(&mut self, elapsed: Duration) {
         self.now += elapsed;
         self.surveys.clear();
-        self.steered.retain(|_, (_, until)| *until > self.now);
+
         let [cooling, forgiving] =
             [HEAT_HALF_LIFE, LAG_HALF_LIFE].map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
         if self.now < self.cold_at {
@@ -143,9 +141,7 @@ impl Placer {
         }
         let [before, after] = [old, new].map(|entry| entry.map(|entry| &entry.row));
         let (Some(before), Some(after)) = (before, after) else { return };
-        if before.term != after.term {
-            self.steer(after.id, None);
-        }
+
         let landed = [
             (Slot::Primary, before.term != after.term),
             (Slot::Replica, after.replicas.iter().any(|replica| !before.replicas.contains(replica))),
@@ -190,12 +186,11 @@ impl Placer {
             if primary.is_some() {
                 return primary;
             }
-            let steered = self.steered.get(&row.id).map(|(to, _)| to.clone());
-            taken.extend(entry.last_compute.clone().filter(|_| steered.is_some()));
             let coming = self.flights.get(&(row.id, Slot::Pages)).map(|flight| &flight.0);
             let servers = row.page_server.iter().chain(coming).chain(entry.page_servers());
             let apart_from = zone_to_leave(fleet, row, servers);
-            let wish = Wish { home: steered.as_ref(), near: near(), apart_from, avoid: &taken, ..wish };
+            let wish = Wish { near: near(), apart_from, avoid: &taken, ..wish };
+
             // A home stays where it is, so the compute follows it.
             let is_near = |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
             let last = entry.last_compute.as_ref().filter(is_near);
@@ -250,14 +245,6 @@ impl Placer {
             ill_linked: &ill_linked,
         };
         self.place(fleet, (row.id, Slot::Pages), wish)
-    }
-
-    /// Has a database's next wake go to this compute, if that comes soon.
-    pub fn steer(&mut self, database: DatabaseId, to: Option<NodeName>) {
-        match to {
-            Some(to) => self.steered.insert(database, (to, self.now + STEERING_LASTS)),
-            None => self.steered.remove(&database),
-        };
     }
 
     fn place(&mut self, fleet: &Liveness, key: (DatabaseId, Slot), wish: Wish) -> Option<NodeName> {

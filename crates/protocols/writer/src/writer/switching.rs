@@ -10,7 +10,6 @@ use tidewell_core::{NodeName, SegmentId, Term};
 use tidewell_wire::catalog::{Answer, Applied, CatalogError, Change, Command, Refusal, Switch};
 use tidewell_wire::fleet::{NodeInfo, Role, roll_over_spread};
 use tidewell_wire::row::Row;
-use tidewell_wire::version::Version;
 
 use super::{End, Phase, Status, Writer};
 use crate::audit::{Audit, Finding};
@@ -68,7 +67,7 @@ impl Writer {
                 // The `Switch` lets the old segment's members drop these, and its receipts then say nothing of them.
                 let needed = if self.current.is_some() { self.witnessed } else { self.tail.end() };
                 let has_caught_up = next.synced() >= needed.max(self.commit);
-                if has_caught_up && next.witnessed(cx) >= needed {
+                if has_caught_up && next.witnessed() >= needed {
                     self.switch_if_whole(cx);
                 } else if next.is_overdue(cx) || has_caught_up && !next.is_fit(cx) {
                     self.avoid = next.laggards(cx);
@@ -262,11 +261,11 @@ impl Writer {
         &mut self,
         term: Term,
         change: Change,
-        mut anchors: Vec<NodeName>,
+        anchors: Vec<NodeName>,
         cx: &mut Context<'_>,
     ) -> Box<Asking> {
         let switch = Switch { database: self.row.id, term, change }.into();
-        anchors.retain(|_| (cx.may_use)(Version::RELEASE_0_3));
+
         let command = match self.inherited.take() {
             Some(suspend) => Command::HandOver { suspend, wake: switch, anchors },
             None if anchors.is_empty() => Command::Switch(switch),

@@ -59,7 +59,7 @@ enum Piece {
         parts: u64,
         taken: Timestamp,
     },
-    /// The batches at indexes `first..=last`.
+    /// The batches at indexes `first..=last`, as they were stored before version 8.
     Log {
         first: u64,
         last: u64,
@@ -178,10 +178,7 @@ async fn put_log(
 ) -> anyhow::Result<u64> {
     let verdicts = member.state.verdicts().at(first..=last).into_iter();
     let refused = verdicts.flat_map(|(index, it)| it.refused.into_iter().map(move |place| (index, place)));
-    let piece = match member.state.read(tidewell_catalog_state::read::is_0_3) {
-        true => Piece::JudgedLog { first, last, batches, refused: refused.collect() },
-        false => Piece::Log { first, last, batches },
-    };
+    let piece = Piece::JudgedLog { first, last, batches, refused: refused.collect() };
     put(member, format!("{}-log", stem(era, last)), piece).await
 }
 

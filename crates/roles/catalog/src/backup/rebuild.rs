@@ -24,7 +24,7 @@ use tidewell_wire::notes::Mark;
 use tidewell_wire::rebuild::{OldTokens, RebuildReport, SALT_MAX};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
-use tidewell_wire::version::{ClusterVersion, Version};
+
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::branches::{pin_again, pin_packs};
@@ -182,10 +182,9 @@ impl Rebuild<'_> {
         let compute = seen.census.in_role(Role::Compute).next();
         let compute = compute.map_or("compute".into(), |node| node.name.clone());
         self.member.node.until_clock_is_set().await;
-        let is_final = self.finalize_if_needed(lacks_a_rebuild);
-        let salt = if is_final { rand::random_range(1..=SALT_MAX) } else { 0 };
+        let salt = rand::random_range(1..=SALT_MAX);
         let occasion = Occasion { era: self.era, at: Timestamp::now(), drawn: rand::random(), salt };
-        hold::time_first_epoch(&mut self.table, occasion.at, is_final, rand::random());
+        hold::time_first_epoch(&mut self.table, occasion.at, rand::random());
         terms::count_afresh(&mut self.table);
         for id in ids(&self.table) {
             if trash.contains_key(&id) {
@@ -210,23 +209,6 @@ impl Rebuild<'_> {
             fenced_at = Instant::now();
         }
         Ending { doubts, fenced_at }
-    }
-
-    /// Only the clock can outdo the tokens of a catalog that the backup never knew, and the release before can't revoke
-    /// tokens whose epochs follow it. So such a recovery ends the way back. Gives whether there is none.
-    fn finalize_if_needed(&mut self, lacks_a_rebuild: bool) -> bool {
-        let (required, own) = (Version::RELEASE_0_3, self.member.node.versions());
-        let present = read::version(&self.table).or(own.cluster);
-        if present.is_some_and(|it| it.required >= required) {
-            return true;
-        }
-        let is_needed = own.newest >= required && (self.member.takes_over_store() || lacks_a_rebuild);
-        // A catalog that has no version gets the newest.
-        if let Some(present) = present.filter(|_| is_needed) {
-            apply(&mut self.table, self.now, Op::RaiseVersion(ClusterVersion { required, ..present }));
-            self.findings.push(report::FINALIZED.into());
-        }
-        is_needed
     }
 
     /// Gives the reasons to doubt that the backup has every acknowledged change. An earlier rebuild's hold stays in any case.

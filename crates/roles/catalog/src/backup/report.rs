@@ -20,9 +20,6 @@ pub const LOST_REVOCATION: &str = "The store has lost the end of the backup, whi
                                    deletions, teams and settings. Every team's and database's token is therefore \
                                    revoked: make new ones.";
 
-pub const FINALIZED: &str = "This recovery has made the upgrade final, since the release before couldn't revoke \
-                             its tokens. Run every node on the new release, and retire those that are gone.";
-
 pub const RESTARTED_LOGS: &str = "Too many log nodes have restarted since the backup's end to prove that it is whole, \
                                   since their disks may have gone back with the store.";
 pub const LOST_END: &str = "The store has lost the end of the backup, which held an acknowledged change.";

@@ -14,7 +14,6 @@ use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::{NodeState, Progress, Role, log_zones_min};
 use tidewell_wire::notes::{Fact, Mark, Note};
 use tidewell_wire::rebuild::BackupReach;
-use tidewell_wire::version::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -108,9 +107,7 @@ pub(super) async fn note(leader: &Leader) -> ! {
     loop {
         let (through, musts) = *stored.borrow_and_update();
         decisions.append(&mut saved.unnoted.lock());
-        if leader.version().is_none_or(|it| it.in_use < Version::RELEASE_0_3) {
-            decisions.clear();
-        }
+
         let note = |(&(id, decision), &progress)| Note { progress, fact: Fact::Changed(id, decision) };
         let notes = Vec::from_iter(musts.notes().into_iter().chain(decisions.iter().map(note)));
         let has_news = musts != noted || !decisions.is_empty();

@@ -34,7 +34,7 @@ pub async fn sweep(member: Arc<Member>) {
 async fn sweep_table(member: &Member) -> anyhow::Result<()> {
     let next = |id: &DatabaseId| member.state.read(|table| database_after(table, *id));
     for (count, id) in std::iter::successors(next(&DatabaseId(0)), next).enumerate() {
-        if member.state.read(|table| is_erased(table, id) && read::is_0_3(table)) {
+        if member.state.read(|table| is_erased(table, id)) {
             member.proposer.propose(Op::ForgetUsage(id)).await?;
         }
         if (count + 1).is_multiple_of(STEP) {

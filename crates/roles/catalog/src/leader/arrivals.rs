@@ -18,7 +18,6 @@ use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::{FleetVersion, NodeInfo, NodeState, Progress, Role, Summons};
 use tidewell_wire::notes::Mark;
 use tidewell_wire::roster::ReadRoster;
-use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::{Desk, Leader};
@@ -54,7 +53,6 @@ impl Leader {
             };
             if info.role != Role::Log
                 || !draining
-                || !self.member.node.versions().may_use(Version::RELEASE_0_3)
                 || self.member.state.read(read::is_0_4)
                 || !desk.returners.contains(&info.incarnation) && !self.has_left(&info)
             {
@@ -135,7 +133,6 @@ impl Leader {
         let has_witnesses =
             || desk.fleet.peers().any(|peer| peer.state.info.role == Role::Log && peer.state.alive);
         if info.role == Role::Log
-            && self.member.node.versions().may_use(Version::RELEASE_0_3)
             && (desk.found_down.remove(&info.name) || is_unexpected())
             && has_witnesses()
             && desk.arriving.insert(info.name.clone())

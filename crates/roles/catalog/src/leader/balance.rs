@@ -14,13 +14,12 @@ use tidewell_catalog_state::{Entry, read};
 use tidewell_core::{NodeName, Timestamp};
 use tidewell_node::probe_key;
 use tidewell_store_client::Error::Missing;
-use tidewell_wire::balance::{Bequeath, Burdens, MoveLog, MovePrimary, Weigh};
+use tidewell_wire::balance::{Bequeath, Burdens, MoveLog, Weigh};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{Inspect, Target};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::Row;
-use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
@@ -95,14 +94,9 @@ impl Leader {
         match role {
             Role::Compute => {
                 ensure!(owner == from && self.could_wake_again(&entry), "it has moved, or couldn't wake");
-                if self.member.node.versions().may_use(Version::RELEASE_0_3) {
-                    let placement = self.place((entry, naming), Want::Primary, None)?;
-                    let bequeath = Bequeath(Placement { compute: to.clone(), ..placement });
-                    return Ok(self.call(from, HAND_OVER_TIME, bequeath).await??);
-                }
-                self.desk.lock().placer.steer(database, Some(to.clone()));
-                let moved = self.move_off(&entry, from, MovePrimary(database)).await;
-                moved.inspect_err(|_| self.desk.lock().placer.steer(database, None))
+                let placement = self.place((entry, naming), Want::Primary, None)?;
+                let bequeath = Bequeath(Placement { compute: to.clone(), ..placement });
+                Ok(self.call(from, HAND_OVER_TIME, bequeath).await??)
             }
             Role::Page => {
                 ensure!(entry.row.page_server.as_ref() == Some(from), "it has moved");

@@ -217,7 +217,7 @@ impl Leader {
     }
 
     /// Has a compute suspend a database that is expected to wake again.
-    pub(super) async fn move_off(
+    async fn move_off(
         &self,
         entry: &Entry,
         compute: &NodeName,

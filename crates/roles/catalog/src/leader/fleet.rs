@@ -14,7 +14,6 @@ use tidewell_core::{NodeName, Timestamp};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::{NodeInfo, NodeState, Role};
-use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::health::Told;
@@ -75,10 +74,10 @@ impl Leader {
 
     /// Doesn't wait for the outcome: `tend_fleet` proposes it again if need be.
     fn record(&self, desk: &Desk, peer: &Peer) {
-        let has_left =
-            peer.has_ended_its_drain() && self.member.node.versions().may_use(Version::RELEASE_0_3);
         let op = desk.fleet.to_record(peer).map(|op| match op {
-            Op::Node { info, alive: false } if info.role == Role::Log && has_left => Op::Left(info),
+            Op::Node { info, alive: false } if info.role == Role::Log && peer.has_ended_its_drain() => {
+                Op::Left(info)
+            }
             op => op,
         });
         drop(op.map(|op| self.member.proposer.propose(op)));

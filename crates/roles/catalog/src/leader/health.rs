@@ -16,7 +16,6 @@ use tidewell_wire::fleet::{
 use tidewell_wire::links::Measure;
 use tidewell_wire::notes::Mark;
 use tidewell_wire::row::Process;
-use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use super::reviews::Scan;
@@ -189,9 +188,7 @@ impl Leader {
         let is_missed = |node: &NodeState| {
             !node.alive && !node.is_retired() && only.is_none_or(|name| *name == node.info.name)
         };
-        if !self.nodes(Role::Log).iter().any(is_missed)
-            || !self.member.node.versions().may_use(Version::RELEASE_0_3)
-        {
+        if !self.nodes(Role::Log).iter().any(is_missed) {
             return Vec::new();
         }
         let computes = self.nodes(Role::Compute);

@@ -10,12 +10,17 @@ use tidewell_wire::version::{ClusterVersion, Laggards};
 use super::Leader;
 use crate::member::Member;
 
-/// Gives a catalog that has no version the one in this member's folder, or else the newest.
+/// Gives a catalog that has no version the one in this member's folder, or else the newest. One that is older than this
+/// release's oldest is raised to that: journal/decisions/operations/opening-an-old-cluster.md says why one step is enough.
 pub(super) async fn ensure_version(member: &Member) {
     let own = member.node.versions();
-    let first = own.cluster.unwrap_or(ClusterVersion::at(own.newest));
-    while member.state.read(read::version).is_none() {
-        if !member.proposer.propose(Op::RaiseVersion(first)).await.is_ok_and(|it| it.verdict.is_ok()) {
+    loop {
+        let to = match member.state.read(read::version) {
+            None => own.cluster.unwrap_or(ClusterVersion::at(own.newest)),
+            Some(present) if present.in_use < own.oldest => ClusterVersion::at(own.oldest),
+            Some(_) => return,
+        };
+        if !member.proposer.propose(Op::RaiseVersion(to)).await.is_ok_and(|it| it.verdict.is_ok()) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
@@ -54,7 +59,7 @@ impl Leader {
 
     /// Keys from before version 8 can be judged only after this.
     pub async fn record_first_secrets(&self) -> Answer<()> {
-        if self.member.state.read(|table| read::is_0_3(table) && read::lacks_first_secrets(table)) {
+        if self.member.state.read(read::lacks_first_secrets) {
             let secrets = self.member.node.credentials.fingerprints_ever_used.clone();
             self.member.proposer.propose(Op::FirstSecrets(secrets)).await?;
         }

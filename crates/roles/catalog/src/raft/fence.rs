@@ -20,7 +20,6 @@ use tidewell_wire::awaited::Awaited;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::rebuild::{HeldSegment, ListVersions, ListWritten, ReadDiskStamp, Uploaded, Written};
 use tidewell_wire::row::{Row, Unsettled};
-use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use super::witnesses::{absence, are_enough, present};
@@ -190,14 +189,12 @@ async fn seal_unlisted(member: &Member, only: Option<&BTreeSet<DatabaseId>>) -> 
     silent.retain(|node| logs.iter().all(|log| log.node.name != node.name));
     let (canvass, mut holdings) = (canvass(member, &logs, &silent).await, holdings(&logs));
     only.into_iter().flatten().for_each(|id| _ = holdings.entry(*id).or_default());
-    let may_mark = member.node.versions().may_use(Version::RELEASE_0_3);
+
     let (mut rulings, mut marks) = (Vec::new(), BTreeMap::new());
     for (id, held) in holdings {
         match row(member, id) {
             Some(row) if !row.deleted => match held.ruling(&row, &canvass) {
-                Ruling::Wait(awaited)
-                    if may_mark && let Some(mark) = held.mark(&row, &canvass, awaited.clone()) =>
-                {
+                Ruling::Wait(awaited) if let Some(mark) = held.mark(&row, &canvass, awaited.clone()) => {
                     marks.insert(id, mark);
                 }
                 ruling => rulings.push((id, ruling)),
@@ -210,12 +207,11 @@ async fn seal_unlisted(member: &Member, only: Option<&BTreeSet<DatabaseId>>) -> 
 }
 
 async fn canvass(member: &Member, logs: &[Written], silent: &[NodeInfo]) -> Canvass {
-    let asked = logs.iter().filter(|_| member.node.versions().may_use(Version::RELEASE_0_3));
     // A disk that doesn't say can't pass for a sound one.
     let stamp = async |log: &Written| {
         (log.node.disk, ask(member, &log.node, ReadDiskStamp).await.unwrap_or_default())
     };
-    let stamps = BTreeMap::from_iter(join_all(asked.map(stamp)).await);
+    let stamps = BTreeMap::from_iter(join_all(logs.iter().map(stamp)).await);
     let read = logs.iter().map(|log| log.node.clone()).collect();
     let unread: Vec<_> = silent.iter().map(|node| (node.clone(), absence(&member.gate, node))).collect();
     member

@@ -35,9 +35,9 @@ fn is_idle(database: &Database) -> bool {
 pub enum Cause {
     /// The database must go, even if that ends its kept streams.
     Drain,
-    /// Another could go instead, so it stays unless it can go quickly and lose nothing. With a placement, it passes
-    /// straight to that compute.
-    Balance(Option<Box<Placement>>),
+    /// Another could go instead, so it stays unless it can go quickly and lose nothing. It passes straight to
+    /// the placement's compute.
+    Balance(Box<Placement>),
 }
 
 impl Cause {
@@ -89,7 +89,7 @@ pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<()
             .is_some_and(|since| database.streams.held().is_empty() && idle_since() == Some(since)),
     };
     let mut paused = timeout(pause_max, until(is_quiet)).await.map_err(busy);
-    if let (Ok(()), Cause::Balance(Some(heir))) = (&paused, cause) {
+    if let (Ok(()), Cause::Balance(heir)) = (&paused, cause) {
         paused = appoint(&database, heir).await;
     }
     database.ownership().note(if paused.is_ok() { Event::SuspendAsked } else { Event::Resumed });

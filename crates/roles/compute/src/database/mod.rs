@@ -155,13 +155,11 @@ impl Database {
     /// The claim's total so far.
     pub fn usage(&self) -> Usage {
         let cpu_us = self.engine.cpu_time().as_micros() as u64;
-        let tidewell_engine::Counts { requests, rows_read, rows_written, failures } = self.engine.counts();
-        let mut usage = Usage { cpu_us, rows_read, rows_written, ..self.activity.lock().usage() };
-        let versions = self.context().node.versions();
-        if versions.may_use(Version::COUNTS_REQUESTS) {
-            (usage.requests, usage.errors) = (requests, failures);
-        }
-        if versions.may_use(Version::RELEASE_0_4) {
+        let tidewell_engine::Counts { requests, rows_read, rows_written, failures: errors } =
+            self.engine.counts();
+        let mut usage =
+            Usage { cpu_us, rows_read, rows_written, requests, errors, ..self.activity.lock().usage() };
+        if self.context().node.versions().may_use(Version::RELEASE_0_4) {
             usage.awake_ms = self.woke_at.elapsed().as_millis() as u64;
             usage.bytes_sent = self.claim().spending.sent_bytes(false);
         }

@@ -362,10 +362,6 @@ impl<R: Requester> StreamStorage for PrimaryStorage<R> {
         self.0.pages.claim.row().extras.has_namesakes
     }
 
-    fn is_upgrading(&self) -> bool {
-        !self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_3)
-    }
-
     fn mutes_copies(&self) -> bool {
         self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_4)
     }

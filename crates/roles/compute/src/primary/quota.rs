@@ -13,7 +13,6 @@ use tidewell_hrana::code;
 use tidewell_wire::catalog::{Command, Placement, Refusal};
 use tidewell_wire::compute::ComputeError;
 use tidewell_wire::team::{REMOVAL_TIMES, ReadTeam};
-use tidewell_wire::version::Version;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -177,7 +176,7 @@ impl Primary {
     async fn overdraw(self: &Arc<Self>, from: u32, page_count: u32) -> Result<bool, ComputeError> {
         let claim = &self.pages.claim;
         let overdraw = Command::Overdraw { database: claim.database(), term: self.term, from, page_count };
-        Ok(claim.context.node.versions().may_use(Version::RELEASE_0_3) && self.is_granted(&overdraw).await?)
+        self.is_granted(&overdraw).await
     }
 
     async fn is_granted(&self, room: &Command) -> Result<bool, ComputeError> {

@@ -52,10 +52,10 @@ impl Gateway {
     pub(super) async fn record_durably(&self, entry: AuditEntry, kind: CallKind) -> Result<()> {
         let (era, entry) = (self.node.catalog.call(&ReadEra).await?, Box::new(entry));
         self.recorder.record(&entry, kind).await?;
-        let has_notes = self.node.versions().may_use(Version::RELEASE_0_3);
+
         let is_fleeting = entry.is_fleeting();
         // Log nodes refuse a fleeting call only if the backup has stalled, and so it is not waited for.
-        if has_notes && !self.leave_with_log_nodes(Fact::Called(entry, kind), era).await && !is_fleeting {
+        if !self.leave_with_log_nodes(Fact::Called(entry, kind), era).await && !is_fleeting {
             require_saved(self.await_backup(era, IDLE_WAITS_MAX).await)?;
         }
         Ok(())

@@ -319,7 +319,7 @@ impl Gateway {
     ) -> Result<Result<(Intention, Row), Refusal>> {
         let (catalog, lasts_ms) = (self.node.catalog.clone(), self.options.abandon_ms);
         let command = Command::Intend { database, lasts_ms };
-        let applied = catalog.call(self.sendable(first).await?).await?;
+        let applied = catalog.call(first).await?;
         let row = match applied.verdict.and(applied.row.ok_or(Refusal::NotFound)) {
             Ok(row) => row,
             Err(refusal) => return Ok(Err(refusal)),

@@ -9,7 +9,7 @@ use tidewell_wire::row::Row;
 
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_3};
+use crate::gateway::Gateway;
 use crate::routing::Meant;
 
 /// How many resets in a row one call follows.
@@ -34,16 +34,10 @@ fn lacks_guard(command: &Command) -> bool {
 }
 
 impl Gateway {
-    /// The command as the cluster's version lets it be sent.
-    pub(super) async fn sendable<'a>(&self, command: &'a Command) -> Result<&'a Command> {
-        let is_too_new = matches!(command, Command::Guarded { .. }) && !is_0_3(&self.node).await?;
-        Ok(if is_too_new { command.bare() } else { command })
-    }
-
     /// A guard's refusal is a failure, so that no caller takes its lack of a row for a finished deletion.
     pub(super) async fn send_command(&self, command: &Command) -> Result<Delivered<Applied>> {
         assert!(!lacks_guard(command), "a call's command has no guard");
-        let delivered = self.node.catalog.propose(self.sendable(command).await?).await;
+        let delivered = self.node.catalog.propose(command).await;
         let delivered = delivered.map_err(|error| match error {
             CatalogError::NotLeader { .. } => Failure::outcome_unknown("the catalog didn't answer the call"),
             refusal => refusal.into(),

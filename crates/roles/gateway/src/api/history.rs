@@ -162,7 +162,7 @@ impl Gateway {
             (row, position) = self.locate(&store, row, point).await?;
             let (id, unpin) = self.keep_pinned(row.id, position);
             let pin = guard.over(pin_command(row.id, id, position, self.options.abandon_ms));
-            let applied = self.node.catalog.call(self.sendable(&pin).await?).await?;
+            let applied = self.node.catalog.call(&pin).await?;
             if applied.verdict == Err(Refusal::Moved) {
                 return Err(Refusal::Moved.into());
             }

@@ -9,7 +9,6 @@ use tidewell_layer_reader::Head;
 use tidewell_layer_writer::confirm_pieces;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::Row;
-use tidewell_wire::version::Version;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -57,11 +56,6 @@ impl Gateway {
     }
 
     pub(super) async fn note_suspect(&self, row: &Row, suspect: Suspect) -> Result<()> {
-        if !self.node.versions().may_use(Version::RELEASE_0_3) {
-            return Err(Failure::bad_request(
-                "damage can't be noted until the cluster's upgrade is finalized",
-            ));
-        }
         let note = Command::NoteSuspect { database: row.id, suspect, is_cleared: false };
         Ok(self.node.catalog.call(&note).await?.verdict?)
     }

@@ -18,7 +18,6 @@ use tidewell_wire::Ping;
 use tidewell_wire::catalog::Answer;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::rebuild::{FIRST_TIMED_EPOCH, ReadRecoveries, Recovery};
-use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use crate::failure::{Failure, Result};
@@ -66,8 +65,7 @@ impl Recoveries {
 
     /// The one that a new token must name: the latest, since keeping old tokens brings an early epoch back.
     pub(super) async fn of(&self, epoch: u32) -> Result<Option<u64>> {
-        let is_final = || self.node.versions().cluster.is_some_and(|it| it.required >= Version::RELEASE_0_3);
-        let may_have_any = self.known.read().as_ref().map_or_else(is_final, |list| !list.is_empty());
+        let may_have_any = self.known.read().as_ref().is_none_or(|list| !list.is_empty());
         let list = if may_have_any || epoch >= FIRST_TIMED_EPOCH { self.read().await? } else { Vec::new() };
         Ok(list.last().map(|it| it.id))
     }
@@ -87,8 +85,6 @@ impl Recoveries {
 
     /// Keeps the list and its copy current, for ever. Every rebuild changes the fleet.
     pub async fn keep(&self) {
-        let mut versions = self.node.network.identity().versions.subscribe();
-        versions.wait_for(|it| it.cluster.is_some_and(|it| it.required >= Version::RELEASE_0_3)).await.ok();
         let (mut fleet, mut recorded) = (self.node.watch_fleet(), self.recorded.clone());
         loop {
             let nodes = fleet.borrow_and_update().clone();

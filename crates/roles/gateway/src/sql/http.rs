@@ -146,7 +146,6 @@ async fn post(
         Err(Unread { failure, start, rest })
             if failure.status == StatusCode::PAYLOAD_TOO_LARGE
                 && address.endpoint.forwarded() == Some(compute::Endpoint::Pipeline)
-                && gateway.node.versions().may_use(Version::RELEASE_0_3)
                 && let Ok(to) = destination(address, &grant)
                 && seems_a_push(&start) =>
         {

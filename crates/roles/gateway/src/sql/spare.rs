@@ -8,7 +8,6 @@ use tidewell_core::Position;
 use tidewell_hrana::{Dialect, StreamState, to_json};
 use tidewell_sql_text::SessionState;
 use tidewell_wire::baton::Baton;
-use tidewell_wire::version::Version;
 
 use super::address::Address;
 use super::stranded::starts_a_stream;
@@ -21,9 +20,7 @@ const NULL: &[u8] = b"null";
 
 /// `None` if a new stream would do as well.
 pub fn of(gateway: &Gateway, baton: &Baton) -> Option<String> {
-    if !baton.dialect.is_some_and(Dialect::forgets_its_baton)
-        || !gateway.node.versions().may_use(Version::RELEASE_0_3)
-    {
+    if !baton.dialect.is_some_and(Dialect::forgets_its_baton) {
         return None;
     }
     let settings = SessionState::decode(&baton.session)?.into_lasting()?;

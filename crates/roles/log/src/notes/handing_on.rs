@@ -14,7 +14,6 @@ use tidewell_node::Node;
 use tidewell_wire::fleet::{Fleet, NodeState, Role};
 use tidewell_wire::notes::{AddNotes, Fact, Mark, Note};
 use tidewell_wire::rebuild::Uploaded;
-use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::sheet::mark_for;
@@ -30,13 +29,10 @@ fn log_nodes(fleet: &Fleet) -> impl Iterator<Item = &NodeState> {
 }
 
 /// With the marks that stand for those that are overwritten. The decisions come last, so that a full ring keeps them.
-fn lasting(notes: &Notes, node: &Node) -> Vec<Note> {
-    // The release before would take the progress of an unsaved upload for the catalog's.
-    let with_uploads = node.versions().may_use(Version::RELEASE_0_3);
+fn lasting(notes: &Notes) -> Vec<Note> {
     let mut all = notes.list();
     all.retain(|note| match note.fact {
-        Fact::Changed(..) | Fact::Mark(Mark::Revoked) => true,
-        Fact::Uploaded(..) | Fact::Mark(Mark::Overwritten) => with_uploads,
+        Fact::Changed(..) | Fact::Uploaded(..) | Fact::Mark(Mark::Revoked | Mark::Overwritten) => true,
         Fact::Mark(Mark::Heard | Mark::Changed)
         | Fact::Created(_)
         | Fact::Called(..)
@@ -74,7 +70,7 @@ pub async fn keep(notes: Arc<Notes>, node: Arc<Node>) {
         let is_draining = own.iter().any(|it| it.draining);
         let mut has_failed = false;
         if is_draining {
-            let mut due = lasting(&notes, &node);
+            let mut due = lasting(&notes);
             if let Some(handed_on) = &handed_on {
                 due.retain(|note| upload_in(note).is_some_and(|upload| !handed_on.contains(&upload)));
             }
@@ -105,7 +101,7 @@ async fn give(notes: &Notes, node: &Node, newcomers: Vec<&NodeState>, givers: us
     if newcomers.is_empty() {
         return Vec::new();
     }
-    let request = &AddNotes(share(lasting(notes, node), GIVEN_NOTES_MAX / givers));
+    let request = &AddNotes(share(lasting(notes), GIVEN_NOTES_MAX / givers));
     let gifts = Vec::from_iter(newcomers.into_iter().map(|newcomer| async move {
         if !request.0.is_empty() {
             let link = node.network.link_to(&newcomer.info);

@@ -24,7 +24,6 @@ use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::catalog::Command;
 use tidewell_wire::page::{PageError, Vouch, VouchForHeads};
-use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use self::questions::{Questions, check, heads_of, present_objects};
@@ -43,15 +42,6 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// Every page is found through the head that was loaded.
 pub fn rely_on(database: &Database, head: &Head) {
     database.verdict.reliance().add(heads_of(head));
-}
-
-/// Whether a lost object stops the database's commits.
-pub fn is_stopped(server: &Server, database: &Database) -> bool {
-    database.row().extras.lost_object.is_some() || !marks_rows(server) && database.verdict.loss().is_some()
-}
-
-fn marks_rows(server: &Server) -> bool {
-    server.node.versions().may_use(Version::RELEASE_0_3)
 }
 
 pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageError> {
@@ -166,9 +156,7 @@ pub async fn note_unloadable(server: &Arc<Server>, database: &Database) {
 }
 
 async fn note(server: &Arc<Server>, note: Command) {
-    if marks_rows(server)
-        && let Ok(Some(row)) = Box::pin(server.node.catalog.call(&note)).await.map(|applied| applied.row)
-    {
+    if let Ok(Some(row)) = Box::pin(server.node.catalog.call(&note)).await.map(|applied| applied.row) {
         server.learn(row);
     }
 }

@@ -13,7 +13,7 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::page::PageError;
 use tokio::time::sleep;
 
-use super::{Questions, marks_rows, note};
+use super::{Questions, note};
 use crate::database::Database;
 use crate::failure::RETRY_PAUSE;
 use crate::server::Server;
@@ -47,8 +47,7 @@ pub async fn keep_asking(server: &Arc<Server>, database: &Database, timeline: &T
     let verdict = &database.verdict;
     let (mut own, mut lost, mut rows) =
         (verdict.reliance().suspects.subscribe(), verdict.lost.subscribe(), database.row.subscribe());
-    let is_open =
-        |&suspect: &Suspect| !verdict.is_confirmed(suspect) || lacks_note(server, database, suspect);
+    let is_open = |&suspect: &Suspect| !verdict.is_confirmed(suspect) || lacks_note(database, suspect);
     loop {
         let open: BTreeSet<_> = all(database).into_iter().filter(is_open).collect();
         for &suspect in &open {
@@ -67,12 +66,9 @@ pub async fn keep_asking(server: &Arc<Server>, database: &Database, timeline: &T
     }
 }
 
-fn lacks_note(server: &Server, database: &Database, suspect: Suspect) -> bool {
+fn lacks_note(database: &Database, suspect: Suspect) -> bool {
     let noted = &database.row().extras.suspects;
-    suspect.piece.is_some()
-        && marks_rows(server)
-        && noted.len() < Suspect::KEPT_MAX
-        && !noted.contains(&suspect)
+    suspect.piece.is_some() && noted.len() < Suspect::KEPT_MAX && !noted.contains(&suspect)
 }
 
 async fn settle(
@@ -83,7 +79,7 @@ async fn settle(
 ) -> Result<(), PageError> {
     let tell = |is_cleared| note(server, Command::NoteSuspect { database: database.id, suspect, is_cleared });
     if database.verdict.is_confirmed(suspect) {
-        if lacks_note(server, database, suspect) {
+        if lacks_note(database, suspect) {
             tell(false).await;
         }
         return Ok(());

@@ -1,5 +1,10 @@
 //! What rests on a secret or an admin's token ends with it.
 
+use tidewell_node::RoleCredentials;
+use tidewell_wire::fleet::Role;
+use tidewell_wire::keyring::{Key, KeyChange, ReadKeyringUnder};
+
+use crate::roles::{link_as, send_as_gateway};
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, eventually};
 
@@ -98,27 +103,22 @@ async fn a_migration_stops_when_a_rotation_ends_its_token() {
 }
 
 #[tokio::test]
-async fn a_signing_key_ends_though_the_upgrade_is_not_final() {
-    let older = ["catalog", "log", "page", "compute", "gateway"]
-        .map(|role| format!("--node-option={role}=--newest-version=7"));
-    let mut cluster = start(&older.each_ref().map(String::as_str)).await;
+async fn a_signing_key_from_before_version_8_ends_with_the_old_tokens() {
+    let mut cluster = start(&[]).await;
     team(&cluster, "red").await;
-    let add = async |admin: &Api| {
-        let key = json!({"name": "login", "public_key": PUBLIC_KEY});
-        admin.call("POST", "keys?team=red", key).await.map(drop).map_err(|failure| failure.code)
-    };
-    add(&cluster.api()).await.unwrap();
-    cluster.crash().await;
-    cluster.start_again_with(&[]).await;
+    let login = json!({"name": "login", "public_key": PUBLIC_KEY});
+    cluster.api().post("keys?team=red", login.clone()).await;
+    let link = link_as(&cluster, Role::Gateway, &cluster.catalog_leader().await);
+    let credentials = RoleCredentials::load(&cluster.dir().join("credentials.json"), Role::Gateway).unwrap();
+    let read = ReadKeyringUnder { team: "red".into(), accepted: credentials.signing_fingerprints() };
+    let (team, ring) = link.call(&read).await.unwrap().unwrap().unwrap();
+    // Such a key came with no word of its secret.
+    let old = Key { id: 1, name: "old".into(), serial: ring.next_serial, ..ring.keys[0].clone() };
+    let change = KeyChange::Add(old.into());
+    send_as_gateway(&cluster, tidewell_wire::catalog::Command::ChangeKeyring { team, change }).await;
+    assert_eq!(cluster.api().get("keys?team=red").await["keys"].as_array().unwrap().len(), 2);
+
     let admin = rotate(&mut cluster, &["add", "use", "drop", "end-old-tokens"]).await;
-    assert_eq!(admin.get("upgrade").await["cluster_version"], 7);
     assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
-    assert_eq!(add(&admin).await, Err("CONFLICT".into()));
-    let finalize = async || admin.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
-    eventually("the upgrade is final", async || {
-        finalize().await["cluster_version"] == tidewell_wire::version::Version::NEWEST.0
-    })
-    .await;
-    assert_eq!(admin.get("keys?team=red").await["keys"], json!([]));
-    add(&admin).await.unwrap();
+    admin.post("keys?team=red", login).await;
 }

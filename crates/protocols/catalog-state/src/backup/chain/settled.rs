@@ -33,8 +33,7 @@ pub struct Canvass {
     /// Those that are drained and down, and so weren't asked, or have come back on an old disk. Only a marked row misses them.
     drained: Vec<(NodeInfo, Absence)>,
     has_restarts: bool,
-    /// Every writer knows that the catalog may list its next segment from a later position.
-    may_start_later: bool,
+
     /// Every `Switch` that the table lacks, or that a mark is in doubt about, led to a segment that commits only in two zones.
     requires_zones: bool,
     may_go_by_anchor: bool,
@@ -86,7 +85,7 @@ impl Canvass {
             has_restarts: read
                 .iter()
                 .any(|node| known.iter().all(|old| old.info.incarnation != node.incarnation)),
-            may_start_later: read::version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_3),
+
             requires_zones: false,
             may_go_by_anchor: false,
             read,
@@ -232,8 +231,7 @@ impl Holdings {
         let may_have_second_copy = canvass.silent_members(row).filter(|_| self.has_lone_copies(row, &next));
         match canvass.wait_for(may_have_second_copy, true) {
             Some(awaited) => Ruling::Wait(awaited),
-            None if canvass.may_start_later => Ruling::RollOver(self.past_second_copies(row, next)),
-            None => Ruling::RollOver(next),
+            None => Ruling::RollOver(self.past_second_copies(row, next)),
         }
     }
 

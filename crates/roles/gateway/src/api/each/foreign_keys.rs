@@ -4,7 +4,7 @@
 
 use tidewell_hrana::Verb;
 use tidewell_sql_text::pragmas::Assignment;
-use tidewell_sql_text::{Copying, TableChange, Term, tokens, verb};
+use tidewell_sql_text::{tokens, verb};
 
 pub struct Statement<'a> {
     pub sql: &'a str,
@@ -30,32 +30,6 @@ fn leaves_references(sql: &str) -> bool {
     }
     words.accept("DROP") && !words.accept("TABLE")
         || tokens(sql).next().is_some_and(|it| it.is_any(&["ANALYZE", "REINDEX", "PRAGMA"]))
-}
-
-/// Whether keys bear only on rebuilds that copy their tables as they are. Those keep their children with keys on too.
-pub fn only_rebuilds(mut rest: &[Statement<'_>]) -> bool {
-    loop {
-        rest = match rest {
-            [] => return true,
-            [copy, drop, rename, rest @ ..] if is_rebuild(copy.sql, drop.sql, rename.sql) => rest,
-            [other, rest @ ..] if other.has_keys.is_none() || leaves_references(other.sql) => rest,
-            _ => return false,
-        }
-    }
-}
-
-fn is_rebuild(copy: &str, drop: &str, rename: &str) -> bool {
-    let (Some(copy), Some(TableChange::Drop(old)), Some(TableChange::Rename(new, name))) =
-        (Copying::parse(copy), TableChange::parse(drop), TableChange::parse(rename))
-    else {
-        return false;
-    };
-    let keeps = |(column, term): (&String, &Term)| matches!(term, Term::Column(it) if it == column);
-    copy.is_bare
-        && !copy.terms.contains(&Term::Other)
-        && copy.columns.iter().zip(&copy.terms).all(keeps)
-        && new.name.eq_ignore_ascii_case(&copy.into)
-        && [old.name, name].iter().all(|it| it.eq_ignore_ascii_case(&copy.from))
 }
 
 fn sets(sql: &str, pragma: &str) -> Option<bool> {

@@ -19,7 +19,7 @@ use crate::api::Shared;
 use crate::api::extract::{Input, Manager, Query, rfc3339};
 use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_3};
+use crate::gateway::Gateway;
 use crate::routing::Backoff;
 
 const NAME_BYTES_MAX: usize = 128;
@@ -137,7 +137,7 @@ impl Gateway {
         {
             return Err(Failure::bad_request(why));
         }
-        let grant = if is_0_3(&self.node).await? { secret.store(caller) } else { caller.encode().to_vec() };
+        let grant = secret.store(caller);
         let (started, mark) = (Timestamp::now(), rand::random());
         let new =
             Migration { name, selection, sql, failures_max, grant, started, mark, ..Migration::default() };
@@ -148,7 +148,7 @@ impl Gateway {
     async fn try_to_start(self: &Arc<Self>, caller: &Grant, new: &Migration) -> Result<Migration> {
         let (team, name) = (new.selection.team.clone(), &new.name);
         let script = Script::new(name, &new.sql)?;
-        script.check_version(self).await?;
+
         let (round, mut known) =
             self.node.catalog.call(&ReadMigrations { team: team.clone(), name: Some(name.clone()) }).await?;
         if let Some(known) = known.pop() {

@@ -26,7 +26,7 @@ use crate::api::pace::UNTIL_SERVED;
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_3};
+use crate::gateway::Gateway;
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 const MESSAGE_CHARS_MAX: usize = 200;
@@ -88,10 +88,10 @@ impl Work {
         let Self { gateway, grant, selection, script } = self;
         let apply = |row: Row, is_repeat| async move {
             // A restore that begins after `row` was read makes it a newcomer.
-            if row.owner.is_some() && is_0_3(&gateway.node).await? {
+            if row.owner.is_some() {
                 gateway.tell_primary(row.clone(), |row| AwaitRestores(row.id)).await?;
             }
-            script.check_version(gateway).await?;
+
             let (_, result) =
                 gateway.run_batch(grant, &row, script.batch.clone(), &mut Charge::default()).await?;
             Ok(if script.judge(result)? || is_repeat { Outcome::Applied } else { Outcome::HadIt })

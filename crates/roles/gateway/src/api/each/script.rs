@@ -8,10 +8,8 @@ use tidewell_hrana::{Batch, BatchResult, Stmt, Value, Verb};
 use tidewell_schema_changes::migrations::{KEYS_PRAGMA, MIGRATIONS_TABLE as TABLE};
 use tidewell_sql_text::{statements, tokens, verb};
 
-use super::foreign_keys::{Statement, only_rebuilds, settle};
+use super::foreign_keys::{Statement, settle};
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
-use crate::gateway::is_0_3;
 
 /// The step that reads the database's record. The script begins two after it.
 const LOOK_UP: usize = 3;
@@ -20,8 +18,7 @@ pub struct Script {
     pub batch: Batch,
     /// Of its tokens, so that line endings and comments don't count.
     pub digest: String,
-    /// It depends on turning foreign keys on or off inside its transaction, which an older compute would ignore.
-    needs_switch: bool,
+
     /// For each step between the opening and the commit, the number of its statement in the script.
     numbers: Vec<usize>,
 }
@@ -63,10 +60,7 @@ impl Script {
             )));
         }
         let mut has_keys = body.iter().find_map(Statement::needed_keys).unwrap_or(true);
-        let is_mixed = body.iter().any(|it| it.needed_keys() == Some(!has_keys));
-        let needs_switch = is_mixed && !only_rebuilds(body);
-        // An older compute, which ignores the switches, then has keys on for all the rebuilds.
-        has_keys |= is_mixed && !needs_switch;
+
         let opening = [
             Stmt::new(if has_keys { "PRAGMA foreign_keys" } else { "PRAGMA foreign_keys = OFF" }),
             // Any other kind may be taken for `BEGIN CONCURRENT`.
@@ -87,18 +81,7 @@ impl Script {
             numbers.resize(own.len(), statement.number);
         }
         let batch = Batch::chain(opening.into_iter().chain(own).chain([Stmt::new("COMMIT")]));
-        Ok(Self { batch, digest, needs_switch, numbers })
-    }
-
-    /// Fails unless every compute would run it as it is meant.
-    pub async fn check_version(&self, gateway: &Gateway) -> Result<()> {
-        if self.needs_switch && !is_0_3(&gateway.node).await? {
-            return Err(Failure::conflict(
-                "CONFLICT",
-                "the script writes both with foreign keys on and with them off: finalize the upgrade first, or make it two migrations",
-            ));
-        }
-        Ok(())
+        Ok(Self { batch, digest, numbers })
     }
 
     /// Gives whether this batch applied it, rather than an earlier one.
@@ -143,46 +126,5 @@ fn a_script_is_one_transaction_however_it_was_saved() {
         "DELETE FROM [_Tidewell_Migrations]",
     ] {
         assert!(script(sql).is_err(), "{sql}");
-    }
-}
-
-#[cfg(test)]
-const REBUILD: &str =
-    "CREATE TABLE new (x); INSERT INTO new SELECT x FROM u; DROP TABLE u; ALTER TABLE new RENAME TO u";
-
-#[test]
-fn a_rebuild_waits_for_an_upgrade_only_beside_a_statement_that_needs_keys() {
-    let rebuild = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON");
-    for (other, waits) in [
-        ("ALTER TABLE t ADD title text", false),
-        ("ALTER TABLE t ADD x REFERENCES u", false),
-        ("ALTER TABLE t DROP COLUMN x", false),
-        ("DROP INDEX i", false),
-        ("PRAGMA user_version = 2", false),
-        ("ALTER TABLE t ADD x DEFAULT 1 REFERENCES u", true),
-        ("ALTER TABLE t ALTER COLUMN x TO x REFERENCES u", true),
-        ("WITH old AS (SELECT 1) DELETE FROM t", true),
-        ("INSERT INTO t VALUES (1)", true),
-        ("drop table t", true),
-    ] {
-        for sql in [format!("{rebuild}; {other}"), format!("{other}; {rebuild}")] {
-            let script = Script::new("one", &sql).unwrap();
-            assert_eq!(script.needs_switch, waits, "{sql}");
-            let opening = script.batch.steps[0].stmt.sql.as_deref();
-            assert!(waits || opening == Some("PRAGMA foreign_keys = OFF"), "{sql}");
-        }
-    }
-}
-
-#[test]
-fn drizzle_kits_file_of_two_rebuilds_runs_during_an_upgrade() {
-    let sql = format!("PRAGMA foreign_keys=OFF; {REBUILD}; PRAGMA foreign_keys=ON; DROP INDEX i; {REBUILD}");
-    let script = Script::new("one", &sql).unwrap();
-    assert!(!script.needs_switch, "it waits for the upgrade");
-    assert_eq!(script.batch.steps[0].stmt.sql.as_deref(), Some("PRAGMA foreign_keys"));
-    for (plain, other) in
-        [("SELECT x", "SELECT -x"), ("new SELECT", "new (y) SELECT"), ("DROP INDEX i", "DELETE FROM u")]
-    {
-        assert!(Script::new("one", &sql.replace(plain, other)).unwrap().needs_switch, "{other}");
     }
 }

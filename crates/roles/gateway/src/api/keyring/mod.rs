@@ -20,7 +20,7 @@ use super::extract::{Caller, Query};
 use super::pace::WAIT_MAX;
 use crate::auth::{Grant, Secret, read_keyring};
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_3};
+use crate::gateway::Gateway;
 use crate::names::check_name;
 
 /// So many cost the catalog about as much to read as a row.
@@ -101,14 +101,7 @@ impl Gateway {
         let (id, serial, epoch) = (rand::random(), ring.keys.next_serial, ring.team.token_epoch);
         let key = Box::new(Key { id, name, serial, epoch, made: Timestamp::now(), purpose });
         let (secret, accepted) = (secret.fingerprint, self.node.credentials.signing_fingerprints());
-        let change = match is_0_3(&self.node).await? {
-            true => KeyChange::AddUnder { key, secret, accepted },
-            false if key.kind() == Kind::Signer && self.node.credentials.has_ended_tokens() => {
-                let message = "old tokens have been ended, so a signing key can be added only once the cluster's upgrade is final";
-                return Err(Failure::conflict("CONFLICT", message));
-            }
-            false => KeyChange::Add(key),
-        };
+        let change = KeyChange::AddUnder { key, secret, accepted };
         let addition = async {
             match self.propose(&ring.command(change)).await?.verdict {
                 Err(Refusal::Superseded) => {

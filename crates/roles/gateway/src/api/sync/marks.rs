@@ -11,7 +11,6 @@ use tidewell_wire::row::Row;
 use tidewell_wire::sync::OwedMark;
 use tidewell_wire::team::ReadTeam;
 use tidewell_wire::trash::ListNamesakes;
-use tidewell_wire::version::Version;
 use tokio::time::timeout;
 
 use crate::auth::Grant;
@@ -31,9 +30,6 @@ const LOOK_TIME_MAX: Duration = Duration::from_secs(5);
 impl Gateway {
     /// What a branch's reset owes: for each copy that has pushed to it, a mark that none of its pushes can pass.
     pub(in crate::api) async fn marks_that_bar(&self, branch: &Row, parent: &Row) -> Result<Vec<OwedMark>> {
-        if !self.node.versions().may_use(Version::RELEASE_0_3) {
-            return Ok(Vec::new());
-        }
         let Some(mut marks) = self.clients(branch, &|_| true).await? else {
             return Ok(vec![OwedMark::unknown()]);
         };
@@ -105,9 +101,7 @@ impl Gateway {
 
     /// Fails if the client has pushed to an earlier database of this name.
     pub async fn refuse_former_copy(&self, to: Destination<'_>, client: &str) -> Result<()> {
-        if self.node.versions().may_use(Version::RELEASE_0_3)
-            && self.has_former_copy(&self.routes.row(to).await?, &|it| it == client).await?
-        {
+        if self.has_former_copy(&self.routes.row(to).await?, &|it| it == client).await? {
             return Err(super::foreign_copy());
         }
         Ok(())

@@ -115,9 +115,7 @@ impl Puller<'_> {
                     .and_then(|it| it.renewed(&tip));
                 (base, held.base.is_some() && base.is_none())
             }
-            (None, None) => {
-                (self.gateway.node.versions().may_use(Version::RELEASE_0_3).then(|| Base::at(&tip)), false)
-            }
+            (None, None) => (Some(Base::at(&tip)), false),
         };
         // A partial copy gets every page before its base expires, or the secret that signed that is retired.
         let from = held.map_or(Ok(None), |held| held.within(&tip))?.filter(|from| *from <= to && !must_fill);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use serde_json::json;
 use tidewell_core::Position;
 use tidewell_wire::row::Row;
@@ -43,7 +43,7 @@ impl Puller<'_> {
     /// One that gets any failure but 401 here tries gRPC, so other refusals wait for its next request.
     pub async fn info(self, row: Row) -> Result<Response> {
         self.gateway.authority.check(self.grant).await?;
-        let by_formula = |row, _| async move { self.info_at_a_glance(row).await.map(Next::Answer) }.boxed();
+        let by_formula = |route: Route<'_>| self.info_at_a_glance(route.tip.row).map_ok(Next::Answer).boxed();
         let by_stops = |route| Route::info(route).boxed();
         match timeout(OPENING_TIME_MAX, self.follow(row.clone(), (u32::MAX, 0), by_formula, by_stops)).await {
             Ok(Ok(response)) => Ok(response),
@@ -63,8 +63,7 @@ impl Puller<'_> {
     }
 
     pub async fn export(self, row: Row, generation: u32) -> Result<Response> {
-        let by_formula =
-            |row, route: Option<_>| self.export_by_formula(row, route.is_some(), generation).boxed();
+        let by_formula = |route: Route<'_>| self.export_by_formula(route.tip.row, generation).boxed();
         self.follow(row, (generation, 0), by_formula, |route| route.export(generation).boxed()).await
     }
 }

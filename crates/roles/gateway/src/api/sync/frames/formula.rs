@@ -1,5 +1,5 @@
-//! Serves the generations that are [numbered by formula](super::numbering): all of them until the cluster uses version 8,
-//! and then those before a list's origin. The last of those ends early, at the origin.
+//! Serves the generations that are [numbered by formula](super::numbering): those before a list's origin, which
+//! replicas from before version 8 hold. The last of those ends early, at the origin.
 //!
 //! A copy that crosses a generation's end gets the pages of that earlier position, if they are kept and its token may read
 //! them. If not, it is led through the generations without frames, and then gets every page. So a copy at the start of a
@@ -23,17 +23,10 @@ use crate::failure::{Failure, Result};
 const SENT_TWICE_PAGES_MAX: u32 = (64 << 20) / PAGE_BYTES as u32;
 
 impl Puller<'_> {
-    /// If not, any list will have its origin at this tip or later.
-    async fn has_adopted_stops(self, tip: &Tip) -> Result<bool> {
-        Ok(self.gateway.reread(&tip.row).await?.extras.stops_since.is_some())
-    }
-
-    pub(super) async fn export_by_formula(self, row: Row, has_list: bool, generation: u32) -> Result<Next> {
+    pub(super) async fn export_by_formula(self, row: Row, generation: u32) -> Result<Next> {
         let bounds = |tip: &Tip| Numbering::of(&tip.row).bounds(generation);
         let (tip, oldest) = self.reach_back(row, |tip| Some(bounds(tip)?.0)).await?;
-        if !has_list && self.has_adopted_stops(&tip).await? {
-            return Ok(Next::ReadAgain);
-        }
+
         let (start, _) =
             bounds(&tip).filter(|(start, _)| *start <= tip.newest).ok_or_else(foreign_replica)?;
         if start < oldest && tip.page_count > SENT_TWICE_PAGES_MAX {
@@ -46,26 +39,23 @@ impl Puller<'_> {
 
     pub(super) async fn frames_by_formula(
         self,
-        row: Row,
-        route: Option<Route<'_>>,
+        route: Route<'_>,
         generation: u32,
         frames: u32,
     ) -> Result<Next> {
-        let has_list = route.is_some();
-        if has_list && row.extras.frames_from.is_none_or(|(history, _)| history != row.history()) {
+        let row = route.tip.row.clone();
+        if row.extras.frames_from.is_none_or(|(history, _)| history != row.history()) {
             // No replica of this history has been given a file by formula.
             return Err(foreign_replica());
         }
-        let next_list = route.filter(|route| route.list.origin.generation - 1 == generation);
+        let next_list = Some(route).filter(|route| route.list.origin.generation - 1 == generation);
         let origin = next_list.as_ref().map_or(Position(u64::MAX), |route| route.list.origin.position);
         let bounds = |tip: &Tip| {
             Numbering::of(&tip.row).bounds(generation).map(|(start, end)| (start, end.min(origin)))
         };
         let is_at_end = commits_in(frames) == Some(COMMITS_A_GENERATION);
         let (tip, oldest) = self.reach_back(row, |tip| Some(bounds(tip).filter(|_| !is_at_end)?.1)).await?;
-        if !has_list && self.has_adopted_stops(&tip).await? {
-            return Ok(Next::ReadAgain);
-        }
+
         let (start, end) = bounds(&tip).ok_or_else(foreign_replica)?;
         self.require_same_defaults(&tip).await?;
         let Some(commits) = commits_in(frames) else {

@@ -99,7 +99,7 @@ impl Puller<'_> {
             return Err(foreign_replica());
         }
         let frames = asked.start - 1;
-        let by_formula = |row, route| self.frames_by_formula(row, route, generation, frames).boxed();
+        let by_formula = |route| self.frames_by_formula(route, generation, frames).boxed();
         let by_stops = |route| Route::frames(route, generation, frames).boxed();
         let mut response = self.follow(row, (generation, frames), by_formula, by_stops).await?;
         response.headers_mut().entry(HELD).or_insert(HeaderValue::from_static(""));

@@ -6,7 +6,6 @@ use tidewell_core::{DatabaseId, Position, Timestamp};
 use tidewell_wire::catalog::Command;
 use tidewell_wire::row::{History, Row};
 use tidewell_wire::stops::{AwaitWitnesses, ReadStops, Stop, StopChange, StopList, StopsAhead};
-use tidewell_wire::version::Version;
 use tokio::sync::OnceCell;
 
 use super::numbering::Numbering;
@@ -60,24 +59,16 @@ impl<'a> Puller<'a> {
         self,
         mut row: Row,
         numbers: (u32, u32),
-        by_formula: impl Fn(Row, Option<Route<'a>>) -> BoxFuture<'a, Result<Next>>,
+        by_formula: impl Fn(Route<'a>) -> BoxFuture<'a, Result<Next>>,
         by_stops: impl Fn(Route<'a>) -> BoxFuture<'a, Result<Next>>,
     ) -> Result<Response> {
         self.gateway.require_readable(self.grant, &row).await?;
         let mut goal = None;
         for _ in 0..READINGS_MAX {
-            let next = if row.extras.stops_since.is_none()
-                && !self.gateway.node.versions().may_use(Version::RELEASE_0_3)
-            {
-                by_formula(row.clone(), None).await?
-            } else {
-                match self.route(&row, numbers, &mut goal).await? {
-                    Some(route) if numbers.0 < route.list.origin.generation => {
-                        by_formula(route.tip.row.clone(), Some(route)).await?
-                    }
-                    Some(route) => by_stops(route).await?,
-                    None => Next::ReadAgain,
-                }
+            let next = match self.route(&row, numbers, &mut goal).await? {
+                Some(route) if numbers.0 < route.list.origin.generation => by_formula(route).await?,
+                Some(route) => by_stops(route).await?,
+                None => Next::ReadAgain,
             };
             match next {
                 Next::Answer(response) => return Ok(response),
