@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::Statement;
 use crate::model::{self, Cells, KEYS, MODULUS, pad};
+use crate::statement::Statement;
 
 const LOANS_MIN: u64 = 12;
 const LOANS_SPREAD: u64 = 16;

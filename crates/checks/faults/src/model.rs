@@ -8,8 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::Statement;
-use crate::record::{Life, Op};
+use crate::statement::Statement;
 
 pub const KEYS: u64 = 1024;
 pub const PAD_BYTES_MAX: u64 = 12_000;
@@ -253,3 +252,9 @@ pub fn digest(keys: &Range<u64>) -> Statement {
     );
     Statement::with(&sql, [keys.start, keys.end])
 }
+
+/// Names one write. It also names the state which that write leaves, and 0 names the empty state.
+pub type Op = u64;
+
+/// Names a database from its creation to its deletion. One name may have many lives.
+pub type Life = u64;

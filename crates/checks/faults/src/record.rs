@@ -9,14 +9,11 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::check::Promise;
 use crate::library::Joined;
 use crate::model::{Change, Digest};
+pub use crate::model::{Life, Op};
+use crate::promise::Promise;
 
-/// Names one write. It also names the state which that write leaves, and 0 names the empty state.
-pub type Op = u64;
-/// Names a database from its creation to its deletion. One name may have many lives.
-pub type Life = u64;
 /// Since the record began, on the clients' one monotonic clock.
 pub type Micros = u64;
 

@@ -9,8 +9,8 @@ use futures::future::join_all;
 
 use crate::check::{Report, check};
 use crate::client::Client;
-use crate::lab::{self, Lab};
-use crate::nemesis::{Episode, Nemesis};
+use crate::lab::{self, Episode, Lab};
+use crate::nemesis::Nemesis;
 use crate::record::{self, Recorder};
 use crate::workload::{self, Database, Session, Workload};
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde_json::Value;
 
 use crate::lab::{Lab, NodeId};
+pub use crate::workload::commit;
 use crate::workload::{Database, Operator, Origin, Session};
 use crate::{patiently, run};
 
@@ -66,11 +67,5 @@ impl Scene {
         let report = run::conclude(&self.lab, &self.databases).await.unwrap();
         assert!(report.passed(), "{report}");
         std::fs::remove_dir_all(&self.lab.dir).unwrap();
-    }
-}
-
-pub async fn commit(session: &Session, database: &Database, count: usize) {
-    for _ in 0..count {
-        patiently(|| async { session.touch(database).await.ok() }).await.expect("the database commits");
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::Timestamp;
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 
 /// When a call arrived, and a number drawn for it.
 pub type CallId = (Timestamp, u32);

@@ -8,8 +8,6 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::NodeName;
 
-use crate::row::{Member, Row};
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
     /// It answers, from the disk that it had.
@@ -29,18 +27,6 @@ pub struct Awaited {
 }
 
 impl Awaited {
-    /// For the row's open segment. An anchor counts only where `may_go_by_anchor`, as it does from the cluster's version 9.
-    pub fn of_members(
-        row: &Row,
-        may_go_by_anchor: bool,
-        presence: impl Fn(&Member) -> Presence,
-    ) -> Option<Self> {
-        let members = row.open_segment()?.members.each_ref().map(|member| (&member.node, presence(member)));
-        let can_give_up = members.iter().filter(|(_, it)| *it == Presence::Sound).count() >= 2
-            || may_go_by_anchor && row.anchors().any(|anchor| presence(anchor) == Presence::Sound);
-        Self::among(members, can_give_up)
-    }
-
     /// For a segment whose members aren't known.
     pub fn among<'a>(
         nodes: impl IntoIterator<Item = (&'a NodeName, Presence)>,
@@ -63,6 +49,26 @@ impl Awaited {
     /// The rest of a sentence that begins "it waits for".
     pub fn advice(&self) -> String {
         let names: Vec<_> = self.nodes.iter().map(NodeName::as_str).collect();
-        crate::standstill::awaited_log_nodes(&names, self.can_give_up)
+        awaited_log_nodes(&names, self.can_give_up)
     }
+}
+
+/// What an operator can do about silent nodes. `can_give_up` says that giving them up would end the wait.
+pub fn ways_out(names: &[impl AsRef<str>], can_give_up: bool, catalog_serves: bool) -> String {
+    let force = if catalog_serves { "" } else { " --force" };
+    let (them, name) = if let [name] = names { ("it", name.as_ref()) } else { ("them", "NAME") };
+    let go_on = format!(" or, to go on without {them}, run `tidewell nodes go-on`");
+    let go_on = if can_give_up { &go_on } else { "" };
+    format!(
+        "Start {them} again{go_on}. If a disk is lost for good, run `tidewell nodes retire {name}{force}`"
+    )
+}
+
+/// The rest of a sentence on the log nodes that take-overs wait for.
+pub fn awaited_log_nodes(names: &[&str], can_give_up: bool) -> String {
+    format!(
+        "{}, which may have the latest commits. {}",
+        names.join(" and "),
+        ways_out(names, can_give_up, true)
+    )
 }

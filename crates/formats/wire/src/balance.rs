@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName};
 
 use crate::catalog::{Placement, Switch};
-use crate::compute::ComputeError;
+use crate::compute::{ComputeError, Target};
 use crate::row::Row;
 
 /// A database this small fills a new cache in a moment.
@@ -106,9 +106,14 @@ pub struct MoveLog {
 }
 
 crate::calls! {
+    0x04d0: HandOn => Result<(), ComputeError>, from [Catalog];
     0x04d1: Weigh => Option<Burdens>, from [Catalog];
     0x04d3: MoveLog => bool, from [Catalog];
     0x04d4: Bequeath => Result<(), ComputeError>, from [Catalog];
     0x04d5: AskHeir => Result<(), ComputeError>, from [Compute];
     0x04d6: Inherit => Result<Row, ComputeError>, from [Compute];
 }
+
+/// Has a drained compute suspend a database, in a way that fails no request. It is refused while a long one is in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOn(pub Target);

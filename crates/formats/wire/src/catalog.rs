@@ -3,6 +3,7 @@
 mod answers;
 mod arguments;
 mod command;
+mod guarded;
 mod senders;
 
 use std::collections::BTreeMap;
@@ -10,9 +11,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Generation, Lent, NodeName};
 
-pub use self::answers::{Answer, Applied, CatalogError, Refusal};
+pub use self::answers::{Applied, Refusal};
 pub use self::arguments::{Change, Loss, LostStream, Premises, Switch};
 pub use self::command::{Command, Commands, KEYS_OFF_TOKENS_MAX};
+pub use crate::answer::{Answer, CatalogError};
 use crate::row::{Pin, Row};
 
 /// Asks for the nodes under which databases are [noted](Command::NoteAbsentees).

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Position};
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 use crate::keyring::DEFAULT_GROUP;
 use crate::names::split;
 use crate::row::Row;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 
 /// Only a database that has crashed a compute has one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

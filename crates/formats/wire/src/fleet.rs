@@ -6,12 +6,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, DiskId, Incarnation, NodeName, Timestamp};
 
-pub use crate::callers::Role;
+use crate::answer::Answer;
 use crate::callers::{Callers, callers};
-use crate::catalog::Answer;
-use crate::compute::{ComputeError, Target};
 use crate::links::{BadLinks, Measure};
 use crate::version::{ClusterVersion, Versions};
+
+pub use crate::notes::Progress;
+
+pub use crate::callers::Role;
 
 impl Role {
     /// How many others of the role must take work for the cluster to serve without one of them.
@@ -303,15 +305,6 @@ pub struct Greet {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindProbe(pub u128);
 
-/// How far the catalog's history has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Progress {
-    /// How many times the catalog has been rebuilt.
-    pub era: u64,
-    /// A committed index of Raft's log.
-    pub index: u64,
-}
-
 /// Asks a log node how far the catalog of this cluster had come, by its last heartbeat and the newest of its notes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadProgress(pub ClusterId);
@@ -335,10 +328,6 @@ pub struct ClockReading {
     pub backing: u32,
 }
 
-/// Has a drained compute suspend a database, in a way that fails no request. It is refused while a long one is in progress.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HandOn(pub Target);
-
 impl Greet {
     /// A node greets only in the role that its credentials have.
     fn senders(&self) -> Callers {
@@ -354,7 +343,6 @@ impl Heartbeat {
 }
 
 crate::calls! {
-    0x04d0: HandOn => Result<(), ComputeError>, from [Catalog];
     0x018c: Greet => Option<ClusterId>, from any by Greet::senders;
     0x018d: FindProbe => Answer<bool>, from [Gateway, Compute, Page];
     0x018e: ReadProgress => Option<Progress>, from [Catalog];

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 
-use crate::catalog::Command;
 use crate::row::Row;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,20 +41,5 @@ impl Guard {
     #[must_use]
     pub fn on(self, row: &Row) -> Self {
         Self { named: Some(row.into()), ..self }
-    }
-
-    pub fn over(&self, command: Command) -> Command {
-        Command::Guarded { guard: self.clone().into(), command: command.into() }
-    }
-}
-
-impl Command {
-    /// Without its guard. Whatever sorts commands by kind must go by this.
-    pub fn bare(&self) -> &Self {
-        if let Self::Guarded { command, .. } = self { command.bare() } else { self }
-    }
-
-    pub fn bare_mut(&mut self) -> &mut Self {
-        if let Self::Guarded { command, .. } = self { command.bare_mut() } else { self }
     }
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
 use crate::Notice;
+use crate::answer::Answer;
 use crate::callers::{Callers, callers};
-use crate::catalog::Answer;
 use crate::page::PageError;
 use crate::row::Row;
 

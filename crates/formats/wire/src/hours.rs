@@ -10,10 +10,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::{DatabaseId, Format, Timestamp};
 
 use crate::row::Usage;
-use crate::team::{HourlyUsage, Scope};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -107,4 +106,20 @@ pub fn report(records: &[(u32, Hour)], hours: Range<u32>) -> Vec<HourlyUsage> {
         HourlyUsage { hour: start_of(hour), usage, stored_bytes: record.stored_bytes }
     };
     hours.map(report).collect()
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    Database(DatabaseId),
+    Team(String),
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HourlyUsage {
+    /// The hour's start. Usage counts in the hour in which it was reported.
+    pub hour: Timestamp,
+    pub usage: Usage,
+    /// As of the hour's end, or of now.
+    pub stored_bytes: u64,
 }

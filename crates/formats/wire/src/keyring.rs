@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::Timestamp;
+use tidewell_core::{DatabaseId, Timestamp};
 
-use crate::catalog::Answer;
-use crate::rebuild::is_suspension;
+use crate::answer::Answer;
+use crate::leaps::is_suspension;
 use crate::signed::Fingerprint;
 
 pub const DEFAULT_GROUP: &str = "default";
@@ -254,9 +254,27 @@ pub struct Renewal {
 }
 
 crate::calls! {
+    0x0449: VouchForTeam => Option<Revocations>, from [Compute];
+    0x0448: TeamRevoked => (), from [Gateway];
     0x014c: RenewLeases => Answer<Renewal>, from [Gateway, Compute];
     0x014b: ReadKeyringUnder => Answer<Option<(crate::team::Team, Keyring)>>, from [Gateway];
     0x0149: ReadRevocations => Answer<Option<(u64, Revocations)>>, from [Gateway, Compute];
+}
+
+/// Tells a database's primary, or all of a compute's that are the team's, which of the team's tokens are revoked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TeamRevoked {
+    pub database: Option<DatabaseId>,
+    pub team: String,
+    pub revocations: Revocations,
+}
+
+/// From a replica that can't hear the catalog to the primary: the revocations of the team with this id, with
+/// every one that has returned.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VouchForTeam {
+    pub database: DatabaseId,
+    pub team: u64,
 }
 
 #[test]

@@ -13,9 +13,9 @@ use tidewell_core::{
 };
 
 use crate::Notice;
+use crate::answer::Answer;
 use crate::callers::{Callers, callers};
-use crate::catalog::Answer;
-use crate::rebuild::Uploaded;
+use crate::notes::Uploaded;
 use crate::row::{Row, Segment};
 
 /// How long a log node heeds a [`Request::Hurry`].

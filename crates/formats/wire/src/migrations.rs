@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 use crate::keyring::DEFAULT_GROUP;
 use crate::row::Row;
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 use crate::row::Row;
 
 /// `NAME.TEAM`, or the name alone if there is no team.

@@ -4,12 +4,11 @@
 //! So whoever has read the notes of all log machines but one has seen a note of each such change.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::DatabaseId;
+use tidewell_core::{DatabaseId, Position, Term};
 
 use crate::audit::{AuditEntry, CallKind};
 use crate::callers::{Callers, callers};
-use crate::fleet::Progress;
-use crate::rebuild::Uploaded;
+use crate::leaps::lineage;
 use crate::row::Row;
 
 /// A catalog or a backup that has come as far as `progress` knows `fact`.
@@ -102,4 +101,31 @@ impl AddNotes {
 
 crate::calls! {
     0x02e1: AddNotes => Result<(), String>, from [Gateway, Compute, Log, Catalog] by AddNotes::senders;
+}
+
+/// How far the catalog's history has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many times the catalog has been rebuilt.
+    pub era: u64,
+    /// A committed index of Raft's log.
+    pub index: u64,
+}
+
+/// An uploaded position, with the lineage of the row that shows it. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Uploaded {
+    pub lineage: u64,
+    pub position: Position,
+}
+
+impl Uploaded {
+    pub fn of(row: &Row) -> Self {
+        Self { lineage: lineage(row.term.0), position: row.uploaded() }
+    }
+
+    /// How far it covers a segment of this term. It says nothing of a later lineage's records.
+    pub fn covers(self, term: Term) -> Position {
+        if lineage(term.0) <= self.lineage { self.position } else { Position(0) }
+    }
 }

@@ -1,5 +1,6 @@
 //! A database's row in the catalog. For an idle database this is all that exists outside the store.
 
+mod marks;
 mod quorums;
 mod stored;
 mod unsettled;
@@ -11,10 +12,12 @@ use tidewell_core::{
     SegmentId, Term, Timestamp,
 };
 
+use crate::allowance::{Allowance, Budget, Figures, Month};
+use crate::leaps::{LEAP, lineage};
+
+pub use self::marks::OwedMark;
 pub use self::unsettled::{DoubtedStep, Unsettled};
 pub use self::usage::Usage;
-use crate::budget::{Allowance, Budget, Figures, Month};
-use crate::rebuild::{LEAP, lineage};
 
 /// Its [stored form](stored) never changes. A new field goes into [`Extras`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,7 +126,7 @@ stored::extras! {
     /// It was made under the cluster's version 9 or later, so no copy of Turso's sync has had triggers that write.
     92 => has_only_muted_copies: bool,
     /// The marks of local copies that a restore or a reset has taken from it, until they are written again.
-    63 => owed_marks: Vec<crate::sync::OwedMark>,
+    63 => owed_marks: Vec<OwedMark>,
     /// So many terms after its own are given to nobody, since a restarted catalog may have forgotten that it gave them out.
     111 => skipped_terms: u64,
     /// How many of the catalog's fences its term and that number allow for.

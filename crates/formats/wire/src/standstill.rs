@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::NodeName;
 
+pub use crate::awaited::{awaited_log_nodes, ways_out};
 use crate::callers::{Callers, callers};
 use crate::fleet::NodeReport;
 
@@ -53,24 +54,4 @@ impl Unstall {
 crate::calls! {
     0x01ce: Unstall => Outlook, from any by Unstall::senders;
     0x01cd: CallRoll => Vec<NodeReport>, from [Gateway];
-}
-
-/// What an operator can do about silent nodes. `can_give_up` says that giving them up would end the wait.
-pub fn ways_out(names: &[impl AsRef<str>], can_give_up: bool, catalog_serves: bool) -> String {
-    let force = if catalog_serves { "" } else { " --force" };
-    let (them, name) = if let [name] = names { ("it", name.as_ref()) } else { ("them", "NAME") };
-    let go_on = format!(" or, to go on without {them}, run `tidewell nodes go-on`");
-    let go_on = if can_give_up { &go_on } else { "" };
-    format!(
-        "Start {them} again{go_on}. If a disk is lost for good, run `tidewell nodes retire {name}{force}`"
-    )
-}
-
-/// The rest of a sentence on the log nodes that take-overs wait for.
-pub fn awaited_log_nodes(names: &[&str], can_give_up: bool) -> String {
-    format!(
-        "{}, which may have the latest commits. {}",
-        names.join(" and "),
-        ways_out(names, can_give_up, true)
-    )
 }

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Position, Timestamp};
 
-use crate::catalog::Answer;
+use crate::answer::Answer;
 use crate::row::{History, Row};
 
 /// libSQL 0.9.10 takes no frame once its WAL has 4,120. Only a generation of one commit is longer than this.

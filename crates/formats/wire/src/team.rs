@@ -3,9 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Timestamp};
 
-use crate::catalog::Answer;
-use crate::keyring::Revocations;
-use crate::row::Usage;
+use crate::answer::Answer;
+pub use crate::hours::{HourlyUsage, Scope};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Team {
@@ -61,22 +60,6 @@ impl Team {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuotaSet(pub DatabaseId);
 
-/// Tells a database's primary, or all of a compute's that are the team's, which of the team's tokens are revoked.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TeamRevoked {
-    pub database: Option<DatabaseId>,
-    pub team: String,
-    pub revocations: Revocations,
-}
-
-/// From a replica that can't hear the catalog to the primary: the revocations of the team with this id, with
-/// every one that has returned.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VouchForTeam {
-    pub database: DatabaseId,
-    pub team: u64,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTeam(pub String);
 
@@ -90,13 +73,6 @@ pub struct ListTeams {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTotals;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Scope {
-    Database(DatabaseId),
-    Team(String),
-    All,
-}
-
 /// How long hourly usage is kept, and so the longest span that may be asked for.
 pub const USAGE_DAYS: u64 = 366;
 
@@ -106,15 +82,6 @@ pub struct ReadUsage {
     pub scope: Scope,
     pub from: Timestamp,
     pub to: Timestamp,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HourlyUsage {
-    /// The hour's start. Usage counts in the hour in which it was reported.
-    pub hour: Timestamp,
-    pub usage: Usage,
-    /// As of the hour's end, or of now.
-    pub stored_bytes: u64,
 }
 
 /// Whose usage [`SumUsage`] adds up.
@@ -151,6 +118,4 @@ crate::calls! {
     0x0142: ReadTotals => Answer<Totals>, from [Gateway];
     0x0143: ReadUsage => Answer<crate::hours::RecentUsage>, from [Gateway];
     0x0440: QuotaSet => bool, from [Gateway];
-    0x0448: TeamRevoked => (), from [Gateway];
-    0x0449: VouchForTeam => Option<Revocations>, from [Compute];
 }

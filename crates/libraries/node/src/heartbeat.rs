@@ -40,7 +40,7 @@ async fn run(node: Arc<Node>) {
     let network = node.network.sibling(Executor::tokio());
     network.route(Router::new());
     let catalog = node.catalog.on(network.clone(), 2 * HEARTBEAT_INTERVAL);
-    tokio::spawn(crate::clock::keep(network.clone(), node.clone()));
+    tokio::spawn(crate::timekeeping::keep(network.clone(), node.clone()));
     if !matches!(node.info.role, Role::Catalog | Role::Store) {
         tokio::spawn(crate::links::keep(node.clone(), network.clone(), catalog.clone()));
     }
@@ -150,5 +150,12 @@ async fn attend(node: Arc<Node>, network: Network, member: String, mut stall: wa
             }
         }
         sleep(busy_heartbeat_interval(node.fleet().nodes.len())).await;
+    }
+}
+
+impl Node {
+    /// Whether heartbeats have gone unanswered for longer than an election takes.
+    pub fn is_catalog_silent(&self) -> bool {
+        self.unanswered_since.lock().is_some_and(|since| since.elapsed() > SILENT_AFTER)
     }
 }

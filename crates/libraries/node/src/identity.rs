@@ -5,7 +5,6 @@
 //! word of a catalog that has simply never heard of them.
 
 use std::collections::HashMap;
-use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -17,6 +16,7 @@ use tidewell_net::Link;
 use tidewell_wire::callers::Callers;
 use tidewell_wire::fleet::{Greet, NodeInfo};
 
+use crate::logs::refuse;
 use crate::store_check::StoreCheck;
 use crate::{read_label, write_atomically};
 
@@ -27,13 +27,6 @@ impl Format for ClusterLabel {
     const NAME: &'static str = "cluster label";
     const MAGIC: [u8; 4] = *b"TWcu";
     const VERSION: u16 = 1;
-}
-
-/// Ends the process as a command that refuses its options does.
-pub fn refuse(reason: impl Display) -> ! {
-    tracing::error!("{reason}");
-    crate::logs::flush_log();
-    std::process::exit(2);
 }
 
 pub(crate) struct Allegiance {

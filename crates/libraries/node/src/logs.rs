@@ -3,6 +3,7 @@
 //! The reader of a pipe, a socket or a terminal can stall. So a thread writes to those, from a bounded queue, and lines
 //! that find the queue full are dropped and counted. A file has no reader, and gets each line at once.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -84,6 +85,13 @@ pub(crate) fn start() -> io::Result<()> {
 /// Due before the process ends, since its last lines say why. It waits only briefly for a reader that has stalled.
 pub fn flush_log() {
     _ = QUEUE.get().as_mut().map(Write::flush);
+}
+
+/// Ends the process as a command that refuses its options does.
+pub fn refuse(reason: impl Display) -> ! {
+    tracing::error!("{reason}");
+    flush_log();
+    std::process::exit(2);
 }
 
 #[test]

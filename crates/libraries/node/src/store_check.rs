@@ -8,7 +8,8 @@
 //! a store which is new to it, until that member has found a new probe.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,14 +17,12 @@ use parking_lot::Mutex;
 use tidewell_core::Incarnation;
 use tidewell_net::Link;
 use tidewell_store_client::{Client, Error, Guard};
-use tidewell_wire::fleet::{FindProbe, Role};
-use tidewell_wire::rebuild::{CheckProbe, NameStore, ReadEra};
+use tidewell_wire::fleet::Role;
+use tidewell_wire::rebuild::{CheckProbe, NameStore};
 use tokio::time::sleep;
 
-use crate::{Node, refuse};
+use crate::refuse;
 
-/// A node takes no work while it is being checked, unless the store is this slow, or fails.
-const PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// Where a new cluster tries the store's calls.
@@ -35,16 +34,16 @@ pub fn probe_key(probe: u128) -> String {
 
 pub(crate) struct StoreCheck {
     pub guard: Guard,
-    lets_work: AtomicBool,
-    is_exempt: bool,
+    pub(crate) lets_work: AtomicBool,
+    pub(crate) is_exempt: bool,
     /// The options that name this node's store.
-    name: String,
+    pub(crate) name: String,
     /// Has no guard. Absent until the first check begins.
-    client: OnceLock<Client>,
+    pub(crate) client: OnceLock<Client>,
     /// The other names that members have for it.
-    other_names: Mutex<HashSet<String>>,
+    pub(crate) other_names: Mutex<HashSet<String>>,
     /// The members that are being asked for a probe. Each is, since only the one that leads can say no.
-    asked: Mutex<HashSet<Incarnation>>,
+    pub(crate) asked: Mutex<HashSet<Incarnation>>,
 }
 
 impl StoreCheck {
@@ -103,7 +102,7 @@ impl StoreCheck {
     }
 
     /// Returns once a new probe is found, and ends the process if it isn't.
-    async fn probe<F: Future<Output = Option<bool>>>(
+    pub(crate) async fn probe<F: Future<Output = Option<bool>>>(
         &self,
         store: &Client,
         is_found: impl Fn(u128) -> F,
@@ -136,63 +135,6 @@ impl StoreCheck {
                 "{name} is not the cluster's store, though it may be a copy: the catalog doesn't find what this \
                  node writes there. Give it the same store as the catalog's members"
             ));
-        }
-    }
-}
-
-impl Node {
-    pub(crate) fn check_store_with_leader(self: &Arc<Self>) -> anyhow::Result<()> {
-        let (node, store) = (self.clone(), self.args.store.connect(self.store_access()?)?);
-        tokio::spawn(async move {
-            node.witness.until_heard().await;
-            let catalog = &node.catalog;
-            node.check_store(&store, |probe| async move { catalog.call(&FindProbe(probe)).await.ok() }).await;
-        });
-        Ok(())
-    }
-
-    /// Has each attempt at a deletion first see that the catalog which decided on it still serves. The bucket may be put back
-    /// once that is lost, and a retry would hit what the rebuilt one needs.
-    pub(crate) fn delete_only_within_era(self: &Arc<Self>) {
-        let node = self.clone();
-        self.store_check.guard.ask_before_deleting(move || {
-            let node = node.clone();
-            Box::pin(async move {
-                let era = node.catalog.call_within(PATIENCE, &ReadEra).await;
-                era.is_ok_and(|era| !node.fleet().version.has_outlived(node.info.role, era))
-            })
-        });
-    }
-
-    /// Returns once the store has passed, and ends the process if it is another. `store` must have no guard, and
-    /// `is_found` says whether the cluster's store holds a probe, if it can tell.
-    pub async fn check_store<F: Future<Output = Option<bool>>>(
-        &self,
-        store: &Client,
-        is_found: impl Fn(u128) -> F,
-    ) {
-        self.store_check.client.get_or_init(|| store.clone());
-        let check =
-            self.store_check.probe(store, is_found, || self.let_work(), || self.store_check.guard.lift());
-        let impatience = async {
-            sleep(PATIENCE).await;
-            self.let_work();
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = check => self.let_work(),
-            () = impatience => {}
-        }
-    }
-
-    /// Lifted once the store is known to be the cluster's.
-    pub fn store_guard(&self) -> &Guard {
-        &self.store_check.guard
-    }
-
-    fn let_work(&self) {
-        if !self.store_check.lets_work.swap(true, Relaxed) {
-            self.refresh_fleet();
         }
     }
 }

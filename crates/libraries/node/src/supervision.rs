@@ -1,7 +1,7 @@
 //! What a supervisor or an autoscaler asks of a node: whether it lives, whether it is ready, its load, and an orderly stop.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Node;
+use crate::node::Supervision;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Less than a probe usually waits.
@@ -25,12 +26,6 @@ const PROBE_PATIENCE: Duration = Duration::from_millis(800);
 /// Longer than an election. After that the whole cluster may be stopping.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
 const COMPUTES_ASKED: usize = 4;
-
-#[derive(Default)]
-pub(crate) struct Supervision {
-    has_been_healthy: AtomicBool,
-    pub(crate) is_stopping: AtomicBool,
-}
 
 impl Node {
     /// Serves `/metrics`, `/live` and `/ready`.

@@ -6,8 +6,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::Acquire;
 
 use rustc_hash::FxHashMap;
 use tidewell_core::NodeName;
@@ -16,21 +15,6 @@ use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState, Role};
 use tidewell_wire::links::{BadLinks, Condition, Far};
 
 use crate::{Node, computes};
-
-/// Names one version of one node's fleet, since a process may hold several nodes.
-pub(crate) struct Stamp(AtomicU64);
-
-impl Stamp {
-    pub fn new() -> Self {
-        static LAST: AtomicU64 = AtomicU64::new(0);
-        Self((LAST.fetch_add(1, Relaxed) + 1).into())
-    }
-
-    /// Call it under the fleet's lock, so that whoever is woken by the change sees it.
-    pub fn renew(&self) {
-        self.0.store(Self::new().0.into_inner(), Release);
-    }
-}
 
 /// Not to be kept across a wait.
 #[derive(Default)]

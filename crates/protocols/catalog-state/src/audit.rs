@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::audit::{AuditEntry, CallId, CallKind, ReadAudit};
 
-use crate::read::PAGE_MAX;
+use crate::records::{self, PAGE_MAX};
 use crate::table::{collect_from, decode, load};
 use crate::version::is_0_3;
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys};
 
 /// A queue keeps at least this many in the table.
 pub const AUDIT_QUEUE_LENGTH: u64 = 100_000;
@@ -74,9 +74,9 @@ pub(crate) fn record(
         leave_queue(table, known, &[CallKind::Routine, CallKind::Unanswered]);
     }
     // The database may be there only before the call, or only after it.
-    let owner = || read::lookup(table, entry.database.as_ref()?)?.row.team;
+    let owner = || records::lookup(table, entry.database.as_ref()?)?.row.team;
     entry.team = known.and_then(|known| known.team).or(entry.team.clone()).or_else(owner);
-    let team = entry.team.clone().filter(|team| read::team(table, team).is_some());
+    let team = entry.team.clone().filter(|team| records::team(table, team).is_some());
     let queue = kind.map(|kind| queue_for(kind, entry.status));
     let bytes = StoredEntry(entry).encode();
     let logs = || team.as_deref().into_iter().chain([CLUSTER]);

@@ -11,7 +11,7 @@ use tidewell_wire::row::Row;
 
 use crate::table::{collect_from, decode};
 use crate::version::is_0_4;
-use crate::{Entry, Table, TableMut, keys, read};
+use crate::{Entry, Table, TableMut, keys, records};
 
 /// Numbers keep up with the clock, so that a catalog which has forgotten its last changes doesn't give theirs out again.
 const NUMBERS_A_MS: u64 = 256;
@@ -68,14 +68,14 @@ fn note_deletion(table: &mut impl TableMut, row: &Row, number: u64) {
             table.put(keys::FORGOTTEN_DELETION, &old.number.to_be_bytes());
         }
     }
-    let team_id = row.team.as_ref().and_then(|team| read::team(table, team)).map(|team| team.id);
+    let team_id = row.team.as_ref().and_then(|team| records::team(table, team)).map(|team| team.id);
     let deletion = Deletion { number, team_id, database: Changed::of(row, row.position) };
     deletion.keys().for_each(|key| table.put(&key, &deletion.encode()));
 }
 
 /// Whether one of the team's databases is in use now, under a name that is followed.
 pub fn is_followed(table: &impl Table, followed: &Followed, id: DatabaseId) -> bool {
-    read::entry(table, id)
+    records::entry(table, id)
         .is_some_and(|it| it.is_in_use() && followed.covers(&Changed::of(&it.row, it.row.position)))
 }
 
@@ -85,7 +85,7 @@ pub fn deletions(table: &impl Table, followed: &Followed, from: u64, limit: usiz
     if table.get(keys::FORGOTTEN_DELETION).is_some_and(|last| last[..] >= from.to_be_bytes()[..]) {
         return None;
     }
-    let mut found = match followed.team.as_ref().map(|team| read::team(table, team)) {
+    let mut found = match followed.team.as_ref().map(|team| records::team(table, team)) {
         Some(None) => Vec::new(),
         team => {
             let id = team.flatten().map(|team| team.id);

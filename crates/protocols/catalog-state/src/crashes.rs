@@ -8,8 +8,8 @@ use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::crashes::Crashes;
 use tidewell_wire::row::Row;
 
-use crate::op::{Verdict, require};
 use crate::table::load;
+use crate::verdict::{Verdict, require};
 use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, pauses};
 

@@ -8,7 +8,7 @@ use tidewell_core::{DatabaseId, Format, SegmentId};
 use tidewell_wire::log::{BlindEnd, Ending};
 
 use crate::table::load;
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys, records};
 
 /// For each database. Each takes a restart of two log nodes beside its compute's.
 const ENDS_MAX: usize = 16;
@@ -26,7 +26,7 @@ impl Format for Ends {
 pub fn ending(table: &impl Table, database: DatabaseId, segment: SegmentId) -> Ending {
     let Ends(ends) = load(table, &keys::ends(database)).unwrap_or_default();
     let is_open = || {
-        read::row(table, database)
+        records::row(table, database)
             .is_some_and(|row| row.open_segment().is_some_and(|open| open.id == segment))
     };
     match ends.into_iter().find(|(id, _)| *id == segment) {
@@ -45,7 +45,7 @@ pub(crate) fn note(table: &mut impl TableMut, database: DatabaseId, segment: Seg
 
 /// A segment that is still open gets its end from the take-over that closes it.
 pub(crate) fn note_late(table: &mut impl TableMut, database: DatabaseId, segment: SegmentId, end: BlindEnd) {
-    if read::row(table, database).is_some() && ending(table, database, segment) == Ending::Other {
+    if records::row(table, database).is_some() && ending(table, database, segment) == Ending::Other {
         note(table, database, segment, end);
     }
 }

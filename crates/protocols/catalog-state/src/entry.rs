@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, NodeName, Timestamp};
 use tidewell_wire::row::{Row, Usage};
 
-use crate::{TableMut, keys};
+use crate::keys::{self, Duty};
 
 const VISITED_MAX: usize = 6;
 /// Room for an awake row.
-const ENCODED_BYTES_USUAL: usize = 768;
+pub(crate) const ENCODED_BYTES_USUAL: usize = 768;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -55,15 +55,6 @@ impl Format for Entry {
     const NAME: &'static str = "catalog row";
     const MAGIC: [u8; 4] = *b"TWro";
     const VERSION: u16 = 1;
-}
-
-/// The way in which a row names a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Duty {
-    Owner = 0,
-    Replica = 1,
-    Pages = 2,
-    Log = 3,
 }
 
 /// Every node that a row names. An idle row names none.
@@ -181,7 +172,7 @@ impl Entry {
     }
 
     /// Besides those of its duties and its name.
-    fn index_keys(&self) -> BTreeSet<Vec<u8>> {
+    pub(crate) fn index_keys(&self) -> BTreeSet<Vec<u8>> {
         let due = self.due().map(|at| keys::due(at, self.row.id));
         due.into_iter().chain(self.trash_keys()).chain(self.former_name_keys()).collect()
     }
@@ -205,49 +196,16 @@ impl Entry {
     }
 
     /// All that its name's keys follow from.
-    fn naming(&self) -> impl PartialEq {
+    pub(crate) fn naming(&self) -> impl PartialEq {
         (self.name(), &self.row.team, &self.row.extras.group)
     }
 
-    fn name_keys(&self) -> BTreeSet<Vec<u8>> {
+    pub(crate) fn name_keys(&self) -> BTreeSet<Vec<u8>> {
         let Some(name) = self.name() else { return BTreeSet::new() };
         let (team, own) = (self.row.team.as_deref(), self.row.own_name());
         let group =
             self.row.extras.group.as_deref().filter(|group| *group != tidewell_wire::keyring::DEFAULT_GROUP);
         let in_group = team.zip(group).map(|(team, group)| keys::in_group(team, group, own));
         [keys::name(None, name), keys::name(team, own)].into_iter().chain(in_group).collect()
-    }
-}
-
-/// Replaces one version of an entry with another, and its index keys with it.
-pub(crate) fn store(table: &mut impl TableMut, before: Option<&Entry>, after: Option<&Entry>) {
-    let id = after.or(before).expect("there is an entry").row.id;
-    duties_beyond(before, after)
-        .into_iter()
-        .for_each(|(node, duty)| table.delete(&keys::duty(node, id, duty)));
-    duties_beyond(after, before)
-        .into_iter()
-        .for_each(|(node, duty)| table.put(&keys::duty(node, id, duty), &[]));
-    let mut reindex = |keys_of: fn(&Entry) -> BTreeSet<Vec<u8>>, value: &[u8]| {
-        let [old, new] = [before, after].map(|entry| entry.map(keys_of).unwrap_or_default());
-        old.difference(&new).for_each(|key| table.delete(key));
-        new.difference(&old).for_each(|key| table.put(key, value));
-    };
-    reindex(Entry::index_keys, &[]);
-    if before.map(Entry::naming) != after.map(Entry::naming) {
-        reindex(Entry::name_keys, &id.0.to_be_bytes());
-    }
-    match (before, after) {
-        (Some(before), Some(after)) if before.row.floor() < after.row.floor() => {
-            crate::stops::expire(table, &after.row)
-        }
-        (_, None) => crate::stops::erase(table, id),
-        _ => {}
-    }
-    match after {
-        Some(entry) => table.put(&keys::row(id), &entry.encode_in(ENCODED_BYTES_USUAL)),
-        None => [keys::row, keys::crashes, keys::ends, keys::losses, keys::named]
-            .iter()
-            .for_each(|key| table.delete(&key(id))),
     }
 }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{NodeName, Timestamp};
 
 use crate::Entry;
-use crate::op::{Verdict, require};
+use crate::verdict::{Verdict, require};
 
 /// A smaller database's wake takes one or two requests, and its head alone would be more than a foothold's share.
 const FOOTHOLD_SIZE_MIN: u64 = 4 << 20;

@@ -5,7 +5,7 @@
 
 use tidewell_wire::names::{host_label, join, split};
 
-use crate::{Table, keys, read};
+use crate::{Table, keys, records};
 
 /// Why a name that was read from a host is refused, if it is.
 pub fn ambiguity(table: &impl Table, asked: &str) -> Option<String> {
@@ -20,7 +20,7 @@ pub fn ambiguity(table: &impl Table, asked: &str) -> Option<String> {
             let readings = label.match_indices('-').map(|(at, _)| (&label[..at], &label[at + 1..]));
             let (name, team) = readings
                 .filter(|(name, team)| {
-                    !name.is_empty() && !team.is_empty() && read::team(table, team).is_some()
+                    !name.is_empty() && !team.is_empty() && records::team(table, team).is_some()
                 })
                 .find(|(name, team)| exists(team, name) || !exists(team, label))?;
             (label.to_owned(), label.to_owned(), join(name, Some(team)))

@@ -11,11 +11,10 @@ use tidewell_wire::hours::{Hour, Piece, RecentUsage, hour_of, key, report};
 use tidewell_wire::row::{Row, Usage};
 use tidewell_wire::team::{Payers, ReadUsage, Scope, Sum, SumUsage, USAGE_DAYS};
 
-use crate::backup::hold;
-use crate::ledger::StoredTeam;
-use crate::op::{Verdict, require};
+use crate::records::{self, StoredTeam};
 use crate::table::{collect, collect_from, decode, keys_between, load};
-use crate::{Table, TableMut, keys, read};
+use crate::verdict::{Verdict, require};
+use crate::{Table, TableMut, hold, keys, spent};
 
 /// How long hourly usage is kept. Totals are kept for ever.
 const HOURS_KEPT: u32 = USAGE_DAYS as u32 * 24;
@@ -98,7 +97,7 @@ pub(crate) fn erase(table: &mut impl TableMut, scope: &Scope) {
 
 /// Whether any usage of this database that is still found, in the store or in the table, is to be deleted.
 pub fn is_erased(table: &impl Table, id: DatabaseId) -> bool {
-    table.get(&keys::row(id)).is_none() && read::is_spent(table, id) && !hold::is_in_force(table)
+    table.get(&keys::row(id)).is_none() && spent::is_spent(table, id) && !hold::is_in_force(table)
 }
 
 /// The next database that has a row or hours in the table. Earlier releases left the hours of erased ones there.
@@ -195,7 +194,7 @@ pub fn sums(
         }
         Payers::Databases { team, after } => {
             let ids: Vec<_> = match &team {
-                Some(team) => read::owned(table, team)
+                Some(team) => records::owned(table, team)
                     .into_iter()
                     .filter(|id| Some(*id) > after)
                     .take(SUMS_PER_CALL)
@@ -207,7 +206,7 @@ pub fn sums(
                         .collect()
                 }
             };
-            let rows = ids.iter().filter_map(|id| read::row(table, *id)).filter(|row| !row.deleted);
+            let rows = ids.iter().filter_map(|id| records::row(table, *id)).filter(|row| !row.deleted);
             let name = |row: &Row| if team.is_some() { row.own_name().to_owned() } else { row.full_name() };
             let sums = rows.map(|row| sum(Scope::Database(row.id), name(&row))).collect();
             (sums, ids.get(SUMS_PER_CALL - 1).map(|last| Payers::Databases { team, after: Some(*last) }))

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tidewell_core::{ClusterId, Format};
 
-use crate::op::{Verdict, require};
 use crate::table::{collect_from, load};
-use crate::{Table, TableMut, keys, read};
+use crate::verdict::{Verdict, require};
+use crate::{Table, TableMut, keys, records};
 
 /// As many as the disk takes in one flush.
 const CLEAR_KEYS: usize = 4096;
@@ -35,7 +35,7 @@ pub(crate) fn identify(table: &mut impl TableMut, id: ClusterId) -> Verdict {
 }
 
 pub(crate) fn clear(table: &mut impl TableMut, era: Option<u64>) -> Verdict {
-    require(read::backup(table).is_none_or(|backup| Some(backup.era) == era))?;
+    require(records::backup(table).is_none_or(|backup| Some(backup.era) == era))?;
     table.delete(keys::BACKUP);
     for key in collect_from(table, b"", b"", CLEAR_KEYS, |key, _| key.to_vec()) {
         table.delete(&key);

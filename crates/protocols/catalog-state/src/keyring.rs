@@ -6,17 +6,18 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::{
-    DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, Revocations, Terms,
+    DEFAULT_GROUP, Key, KeyChange, Keyring, Kind, Purpose, Reach, ReadKeyringUnder, Revocations, Terms,
 };
 use tidewell_wire::rebuild::{SERIALS_IN_AN_EPOCH, first_token_epoch};
 use tidewell_wire::row::Row;
 use tidewell_wire::team::Team;
 
-use crate::backup::hold::unsuspended_epoch;
-use crate::op::{Verdict, require};
+use crate::hold::unsuspended_epoch;
+use crate::secrets::{self, has_ended};
 use crate::table::{has_any, load};
+use crate::verdict::{Verdict, require};
 use crate::version::is_0_3;
-use crate::{Table, TableMut, keys, read, secrets};
+use crate::{Table, TableMut, keys, records};
 
 #[derive(Default, Serialize, Deserialize)]
 struct StoredKeyring(Keyring);
@@ -38,7 +39,7 @@ impl Format for Revoked {
 
 /// It lacks the keys that have expired, or that a revocation of all the team's tokens has ended.
 pub fn keyring(table: &impl Table, now: Timestamp, team: &str) -> Option<(Team, Keyring)> {
-    let team = read::team(table, team)?;
+    let team = records::team(table, team)?;
     let StoredKeyring(mut ring) = load(table, &keys::keyring(&team.name)).unwrap_or_default();
     // Before version 8 every key was kept under such an epoch, and a replay must do the same.
     let keeps_all = !is_0_3(table) && team.token_epoch.is_multiple_of(first_token_epoch(1));
@@ -67,7 +68,7 @@ fn group_of(key: &Key) -> Option<&String> {
 
 pub fn revocations(table: &impl Table, team: &str) -> Option<(u64, Revocations)> {
     let Revoked(serials) = load(table, &keys::revoked(team)).unwrap_or_default();
-    read::team(table, team).map(|team| (team.id, Revocations { epoch: team.token_epoch, serials }))
+    records::team(table, team).map(|team| (team.id, Revocations { epoch: team.token_epoch, serials }))
 }
 
 /// The ids of the teams whose [`revocations`] differ between two tables, which differ only under these keys.
@@ -163,4 +164,14 @@ pub(crate) fn pass_lost_serials(table: &mut impl TableMut, team: &str, first_epo
         team,
         Keyring { next_serial: ring.next_serial.max(u64::from(first_epoch) * SERIALS_IN_AN_EPOCH), ..ring },
     );
+}
+
+pub fn keyring_under(
+    table: &impl Table,
+    now: Timestamp,
+    ReadKeyringUnder { team, accepted }: &ReadKeyringUnder,
+) -> Option<(Team, Keyring)> {
+    let ((team, mut ring), has_ended) = (keyring(table, now, team)?, has_ended(table, team, accepted));
+    ring.keys.retain(|key| !has_ended(key));
+    Some((team, ring))
 }

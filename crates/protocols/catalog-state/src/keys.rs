@@ -61,7 +61,7 @@
 //! | `L` disk | the latest stamp of a log disk |
 //! | `V` | how many times a node's record has changed |
 //! | `B` | [`crate::Backup`] |
-//! | `M` | [`crate::backup::Musts`] |
+//! | `M` | [`crate::records::Musts`] |
 //! | `R` | the latest rebuild's report |
 //! | `Re` | the first epoch of tokens since that rebuild |
 //! | `H` database or team | the epoch that its tokens had before a rebuild [suspended](crate::backup::hold) them |
@@ -76,8 +76,6 @@
 use tidewell_core::{DatabaseId, DiskId, NodeName, PinId, Timestamp};
 use tidewell_wire::audit::{CallId, CallKind};
 use tidewell_wire::team::Scope;
-
-use crate::Duty;
 
 pub const ROWS: &[u8] = b"r";
 pub const DUTIES: &[u8] = b"o";
@@ -403,4 +401,13 @@ pub fn arrival(name: &NodeName) -> Vec<u8> {
 
 pub fn undrained(name: &NodeName) -> Vec<u8> {
     [b"P", name.as_str().as_bytes()].concat()
+}
+
+/// The way in which a row names a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    Owner = 0,
+    Replica = 1,
+    Pages = 2,
+    Log = 3,
 }

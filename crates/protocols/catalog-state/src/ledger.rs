@@ -3,33 +3,16 @@
 //! All of it follows from the difference between a row's two versions, in the same step that changes the row, so
 //! nothing is counted twice and nothing ever adds up all the rows.
 
-use serde::{Deserialize, Serialize};
 use tidewell_core::{Format, Timestamp};
 use tidewell_wire::catalog::Refusal;
-use tidewell_wire::row::{Row, Usage};
+use tidewell_wire::row::Usage;
 use tidewell_wire::team::{Quota, Scope, Team, Totals};
 
-use crate::op::Verdict;
+use crate::quota::{self, counts_sizes, stored_bytes, unstored_bytes, within};
+use crate::records::{self, DELETED, StoredTeam};
 use crate::table::load;
-use crate::{Entry, Table, TableMut, hours, keys, quota, read, trash};
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredTeam(pub Team);
-
-/// The epoch of a deleted team. Its record stays, to keep its name and to count what its tombstones store.
-const DELETED: u32 = u32::MAX;
-
-impl StoredTeam {
-    pub(crate) fn exists(&self) -> bool {
-        !self.0.name.is_empty() && self.0.token_epoch != DELETED
-    }
-}
-
-impl Format for StoredTeam {
-    const NAME: &'static str = "team";
-    const MAGIC: [u8; 4] = *b"TWte";
-    const VERSION: u16 = 1;
-}
+use crate::verdict::Verdict;
+use crate::{Entry, Table, TableMut, hours, keys, trash};
 
 fn new_team(name: &str, id: u64, quota: Quota) -> Team {
     Team { name: name.to_owned(), id, token_epoch: 0, quota, quota_version: 0, totals: Totals::default() }
@@ -82,18 +65,9 @@ pub(crate) fn edit_team(
     Ok(())
 }
 
-pub(crate) fn within(team: &Team, quota: Option<u64>, wanted: u64, what: &str) -> Verdict {
-    match quota {
-        Some(quota) if wanted > quota => {
-            Err(Refusal::Quota(format!("team {} has reached its quota of {quota} {what}", team.name)))
-        }
-        _ => Ok(()),
-    }
-}
-
 pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
     let Some(name) = &entry.row.team else { return Ok(()) };
-    let team = read::team(table, name).ok_or(Refusal::NotFound)?;
+    let team = records::team(table, name).ok_or(Refusal::NotFound)?;
     within(&team, team.quota.databases, team.totals.databases + 1, "databases")?;
     quota::admit(table, &team, entry)
 }
@@ -112,14 +86,11 @@ pub(crate) fn admit_wake(table: &impl Table, entry: &Entry) -> Verdict {
 
 /// `kept` of the team's free places are for others.
 pub fn admit_wake_beside(table: &impl Table, entry: &Entry, kept: u64) -> Verdict {
-    let team = entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| read::team(table, name));
+    let team =
+        entry.row.team.as_ref().filter(|_| !entry.is_awake()).and_then(|name| records::team(table, name));
     team.map_or(Ok(()), |team| {
         within(&team, team.quota.awake, team.totals.awake + kept + 1, "awake databases")
     })
-}
-
-pub(crate) fn stored_bytes(row: &Row) -> u64 {
-    row.head.as_ref().map_or(0, |head| head.stored_bytes)
 }
 
 /// What one row adds to its team's totals.
@@ -178,4 +149,21 @@ pub(crate) fn account(
     if billable && after.is_some() {
         hours::add(table, &Scope::Database(row.id), now, used, new.stored_bytes);
     }
+}
+
+pub(crate) fn count_sizes(table: &mut impl TableMut) {
+    if counts_sizes(table) {
+        return;
+    }
+    let mut added = std::collections::BTreeMap::<String, u64>::new();
+    let entries = records::ids(table).into_iter().filter_map(|id| records::entry(table, id));
+    for Entry { row, .. } in entries.filter(|entry| !entry.is_trashed()) {
+        for team in row.team.iter().cloned().chain([String::new()]) {
+            *added.entry(team).or_default() += unstored_bytes(&row);
+        }
+    }
+    for (team, bytes) in added {
+        edit_totals(table, &team, |totals| totals.reserved_bytes += bytes);
+    }
+    table.put(keys::COUNTS_SIZES, &[]);
 }

@@ -13,8 +13,12 @@ pub mod changes;
 mod crashes;
 mod ends;
 mod entry;
-mod fences;
-mod guard;
+mod hold;
+mod machine;
+mod musts;
+mod records;
+mod verdict;
+
 mod homes;
 mod hosts;
 pub mod hours;
@@ -31,11 +35,11 @@ mod nodes;
 mod op;
 mod pauses;
 mod pins;
-mod previews;
+
 mod quota;
 pub mod read;
 mod rewinds;
-mod rows;
+
 mod secrets;
 mod siblings;
 mod spent;
@@ -49,10 +53,11 @@ pub mod zones;
 
 pub use ahead::likely_keys;
 pub use audit::{AUDIT_QUEUE_LENGTH, archive};
-pub use backup::Backup;
-pub use entry::{Duty, Entry, duties, duties_beyond};
+pub use entry::{Entry, duties, duties_beyond};
 pub use homes::Housing;
-pub use keys::is_dense;
-pub use nodes::NodeRecord;
-pub use op::{Op, Outcome, RowChange, apply};
+pub use keys::{Duty, is_dense};
+pub use records::{Backup, NodeRecord};
+
+pub use machine::apply;
+pub use op::{Op, Outcome, RowChange};
 pub use table::{MemoryTable, Table, TableMut};

@@ -5,14 +5,13 @@
 //! depth. A deleted ancestor is *trimmed*: it keeps the listed objects, and no others.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{DatabaseId, Format, Generation, Lent, Loans, PinId};
+use tidewell_core::{DatabaseId, Format, Lent, PinId};
 use tidewell_wire::catalog::{Borrowed, Remains};
 
 use crate::entry::Grave;
-use crate::op::{Machine, Verdict, require};
 use crate::pins::ancestors;
-use crate::table::{collect_from, load};
-use crate::{Entry, Table, TableMut, keys, read, siblings};
+use crate::table::load;
+use crate::{Table, TableMut, keys, records, siblings};
 
 #[derive(Serialize, Deserialize)]
 struct StoredLoan(Lent);
@@ -37,8 +36,8 @@ pub fn borrowed(table: &impl Table, branch: DatabaseId) -> Borrowed {
 }
 
 pub fn remains(table: &impl Table, database: DatabaseId) -> Option<Remains> {
-    let entry = read::entry(table, database).filter(|entry| entry.pinned)?;
-    let mut lent = read::pins(table, database).into_iter().map(|pin| loan(table, database, pin.id));
+    let entry = records::entry(table, database).filter(|entry| entry.pinned)?;
+    let mut lent = records::pins(table, database).into_iter().map(|pin| loan(table, database, pin.id));
     let lent = lent.try_fold(Lent::new(), |mut all, lent| {
         all.extend(lent?);
         Some(all)
@@ -47,58 +46,4 @@ pub fn remains(table: &impl Table, database: DatabaseId) -> Option<Remains> {
         changes: if let Some(Grave::Untrimmed(changes)) = entry.grave { changes } else { 0 },
         lent,
     })
-}
-
-impl<T: TableMut> Machine<'_, T> {
-    /// A late copy lists more, and so changes nothing.
-    pub fn borrow_only(&mut self, branch: DatabaseId, mut loans: Loans) -> Verdict {
-        for (owner, known) in borrowed(self.table, branch) {
-            let mut lent = loans.remove(&owner).unwrap_or_default();
-            lent.retain(|object, _| known.as_ref().is_none_or(|known| known.contains_key(object)));
-            if lent.is_empty() {
-                self.unpin_ancestor(branch, owner);
-            } else if siblings::shares(self.table, branch, owner) {
-                let position =
-                    siblings::held(self.table, branch, owner).expect("a shared pin holds a position");
-                self.share_pin(branch, owner, position, Some(lent));
-            } else if known.as_ref() != Some(&lent) {
-                put(self.table, owner, PinId(branch.0), lent);
-                self.edit(owner, |machine, entry| {
-                    machine.have_trimmed(entry);
-                    Ok(())
-                })?;
-            }
-        }
-        self.row = None;
-        Ok(())
-    }
-
-    /// Due when a row is buried, and when less of it may be needed. A table from a release without loans has none, so
-    /// the commands in its log have the same effects when they are applied again.
-    pub fn have_trimmed(&mut self, entry: &mut Entry) {
-        let loans = keys::loans_by(entry.row.id);
-        if entry.row.deleted && !collect_from(self.table, &loans, &loans, 1, |_, _| ()).is_empty() {
-            let changes = if let Some(Grave::Untrimmed(changes)) = entry.grave { changes } else { 0 };
-            entry.grave = Some(Grave::Untrimmed(changes + 1));
-        }
-    }
-
-    pub fn trimmed(
-        &mut self,
-        id: DatabaseId,
-        generation: Generation,
-        changes: u64,
-        bytes: Option<u64>,
-    ) -> Verdict {
-        self.edit(id, |machine, entry| {
-            require(entry.row.generation == generation && matches!(entry.grave, Some(Grave::Untrimmed(_))))?;
-            entry.grave.take_if(|grave| *grave == Grave::Untrimmed(changes));
-            if let Some((head, bytes)) = entry.row.head.as_mut().zip(bytes) {
-                head.stored_bytes = head.stored_bytes.min(bytes);
-                // Nothing reads it any more, and its branches pin for themselves whatever they use.
-                machine.unpin_ancestors(id);
-            }
-            Ok(())
-        })
-    }
 }

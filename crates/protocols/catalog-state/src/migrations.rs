@@ -8,10 +8,10 @@ use tidewell_wire::migrations::{
 };
 use tidewell_wire::row::Row;
 
-use crate::op::{Verdict, require};
 use crate::table::{collect, collect_from, keys_between, load};
+use crate::verdict::{Verdict, require};
 use crate::version::is_0_3;
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys, records};
 
 const KEPT_MAX: usize = 20;
 const NEWCOMERS_A_PAGE: usize = 1000;
@@ -91,7 +91,7 @@ pub fn newcomers(table: &impl Table, ReadNewcomers { team, from }: &ReadNewcomer
             (u64::from_be_bytes(*key.last_chunk().expect("it ends with a number")), keys::last_id(id))
         });
     let selected = |id| {
-        let entry = read::entry(table, id).filter(|entry| entry.name().is_some())?;
+        let entry = records::entry(table, id).filter(|entry| entry.name().is_some())?;
         running.as_ref()?.covers(&entry.row).then_some(entry.row)
     };
     Newcomers {
@@ -120,7 +120,7 @@ pub(crate) fn note_newcomer(table: &mut impl TableMut, row: &Row, inherits_scrip
 pub(crate) fn inherits_script(table: &impl Table, new: &Row) -> bool {
     let (Some(_), Some((parent, _))) = (new.extras.round, new.extras.parent) else { return false };
     overview(table, key_of(&new.team)).running.is_some_and(|selection| {
-        read::entry(table, parent).is_some_and(|it| it.name().is_some() && selection.covers(&it.row))
+        records::entry(table, parent).is_some_and(|it| it.name().is_some() && selection.covers(&it.row))
     })
 }
 
@@ -130,7 +130,7 @@ pub(crate) fn require_round(table: &impl Table, new: &Row) -> Verdict {
 }
 
 pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: MigrationChange) -> Verdict {
-    if team.as_ref().is_some_and(|team| read::team(table, team).is_none()) {
+    if team.as_ref().is_some_and(|team| records::team(table, team).is_none()) {
         return Err(Refusal::NotFound);
     }
     let team = key_of(team);

@@ -4,16 +4,15 @@ use tidewell_core::DatabaseId;
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::ListNamesakes;
 
-use crate::op::{Machine, Verdict, require};
-use crate::read::PAGE_MAX;
+use crate::records::{self, PAGE_MAX};
 use crate::table::collect_from;
 use crate::version::is_0_3;
-use crate::{Entry, Table, TableMut, keys, read};
+use crate::{Entry, Table, keys};
 
 const FORMER_NAMES_MAX: usize = 16;
 
 pub fn list_namesakes(table: &impl Table, list: &ListNamesakes) -> Vec<Row> {
-    ids(table, list).into_iter().filter_map(|id| Some(read::entry(table, id)?.row)).collect()
+    ids(table, list).into_iter().filter_map(|id| Some(records::entry(table, id)?.row)).collect()
 }
 
 fn ids(table: &impl Table, ListNamesakes { team, name, after, limit }: &ListNamesakes) -> Vec<DatabaseId> {
@@ -50,15 +49,5 @@ impl Entry {
             .former_names
             .iter()
             .map(|name| keys::with_id(&keys::formerly_named(team.as_deref(), name), *id))
-    }
-}
-
-impl<T: TableMut> Machine<'_, T> {
-    pub(crate) fn forget_namesakes(&mut self, id: DatabaseId, version: u64) -> Verdict {
-        self.edit(id, |_, entry| {
-            require(version >= entry.configured)?;
-            entry.row.extras.has_namesakes = false;
-            Ok(())
-        })
     }
 }

@@ -7,36 +7,17 @@
 //! A table from a release that counted only stored bytes goes on doing so until [`crate::Op::CountSizes`], so that the
 //! commands in its log have the same verdicts when they are applied again.
 
-use tidewell_core::{DatabaseId, Lent, Term};
+use tidewell_core::{Lent, Term};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
 use tidewell_wire::team::{REMOVAL_TIMES, Team};
 
-use crate::ledger::{self, stored_bytes, within};
 use crate::loans::loan;
-use crate::op::{Machine, Verdict, require};
-use crate::pins::ancestors;
-use crate::{Entry, Table, TableMut, backup, keys, read, siblings};
+use crate::verdict::{Verdict, require};
+use crate::{Entry, Table, keys, records, siblings};
 
 pub fn counts_sizes(table: &impl Table) -> bool {
     table.get(keys::COUNTS_SIZES).is_some()
-}
-
-pub(crate) fn count_sizes(table: &mut impl TableMut) {
-    if counts_sizes(table) {
-        return;
-    }
-    let mut added = std::collections::BTreeMap::<String, u64>::new();
-    let entries = backup::ids(table).into_iter().filter_map(|id| read::entry(table, id));
-    for Entry { row, .. } in entries.filter(|entry| !entry.is_trashed()) {
-        for team in row.team.iter().cloned().chain([String::new()]) {
-            *added.entry(team).or_default() += unstored_bytes(&row);
-        }
-    }
-    for (team, bytes) in added {
-        ledger::edit_totals(table, &team, |totals| totals.reserved_bytes += bytes);
-    }
-    table.put(keys::COUNTS_SIZES, &[]);
 }
 
 fn uploaded_page_count(row: &Row) -> u32 {
@@ -48,7 +29,7 @@ fn bytes_of(row: &Row, page_count: u32) -> u64 {
 }
 
 /// By how much its uploaded size exceeds what it stores.
-fn unstored_bytes(row: &Row) -> u64 {
+pub(crate) fn unstored_bytes(row: &Row) -> u64 {
     if row.deleted { 0 } else { bytes_of(row, uploaded_page_count(row)).saturating_sub(stored_bytes(row)) }
 }
 
@@ -71,7 +52,7 @@ pub(crate) fn reserve(table: &impl Table, entry: &mut Entry, term: Term, page_co
     require(entry.row.term == term && entry.row.owner.is_some())?;
     let held = reserved_bytes(table, entry);
     entry.reserved_page_count = page_count;
-    match entry.row.team.as_ref().and_then(|name| read::team(table, name)) {
+    match entry.row.team.as_ref().and_then(|name| records::team(table, name)) {
         Some(team) => {
             let wanted = team.totals.charged_bytes() - held + reserved_bytes(table, entry);
             within(&team, team.quota.stored_bytes, wanted, "stored bytes")
@@ -123,7 +104,7 @@ fn waive_precaution(table: &impl Table, entry: &mut Entry) {
         return;
     }
     let (mut has_precaution, mut lent) = (false, Lent::new());
-    for pin in read::pins(table, entry.row.id) {
+    for pin in records::pins(table, entry.row.id) {
         match loan(table, pin.database, pin.id) {
             None if pin.held() == Some(Pin::UNPLACED) => has_precaution = true,
             None => return,
@@ -135,29 +116,13 @@ fn waive_precaution(table: &impl Table, entry: &mut Entry) {
     }
 }
 
-impl<T: TableMut> Machine<'_, T> {
-    /// Stops counting the bytes of an erased database and of its erased ancestors, where nothing needs them any more.
-    pub fn discount(&mut self, id: DatabaseId) -> Verdict {
-        for id in ancestors(self.table, id).into_iter().chain([id]) {
-            self.edit(id, |machine, entry| {
-                let is_spent = |pin: &Pin| is_an_erased_branchs(machine.table, pin);
-                if is_erased(entry) && read::pins(machine.table, id).iter().all(is_spent) {
-                    entry.row.head.iter_mut().for_each(|head| head.stored_bytes = 0);
-                }
-                Ok(())
-            })?;
-        }
-        Ok(())
-    }
-}
-
-fn is_erased(entry: &Entry) -> bool {
+pub(crate) fn is_erased(entry: &Entry) -> bool {
     entry.row.deleted && !entry.is_intended()
 }
 
 /// Such a pin lasts until the branch's objects have gone. The branch's own branches pin for themselves what they use.
-fn is_an_erased_branchs(table: &impl Table, pin: &Pin) -> bool {
-    let is_gone = |branch| read::entry(table, branch).is_some_and(|it| is_erased(&it));
+pub(crate) fn is_an_erased_branchs(table: &impl Table, pin: &Pin) -> bool {
+    let is_gone = |branch| records::entry(table, branch).is_some_and(|it| is_erased(&it));
     match pin.purpose {
         PinPurpose::Branch { child, .. } => is_gone(child),
         PinPurpose::Siblings { .. } => !siblings::any(table, (pin.database, pin.id), |it| !is_gone(it)),
@@ -167,5 +132,18 @@ fn is_an_erased_branchs(table: &impl Table, pin: &Pin) -> bool {
 
 /// What the row's team has left, if it has a quota.
 pub fn storage_room(table: &impl Table, row: &Row) -> Option<u64> {
-    read::team(table, row.team.as_ref()?)?.storage_room()
+    records::team(table, row.team.as_ref()?)?.storage_room()
+}
+
+pub(crate) fn within(team: &Team, quota: Option<u64>, wanted: u64, what: &str) -> Verdict {
+    match quota {
+        Some(quota) if wanted > quota => {
+            Err(Refusal::Quota(format!("team {} has reached its quota of {quota} {what}", team.name)))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn stored_bytes(row: &Row) -> u64 {
+    row.head.as_ref().map_or(0, |head| head.stored_bytes)
 }

@@ -6,9 +6,16 @@ use std::ops::ControlFlow;
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::List;
 use tidewell_wire::keyring::DEFAULT_GROUP;
-use tidewell_wire::names::{name_in_label, split};
-use tidewell_wire::row::{Pin, Row};
+use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, Team, Totals};
+
+use crate::records::{StoredTeam, without_trash};
+use crate::table::{collect_from, decode, keys_between, load};
+use crate::terms::fences;
+use crate::{Entry, Table, keys};
+
+pub use crate::records::{PAGE_MAX, backup, entry, lookup, named_at, node, nodes, owned, pins, row, team};
+pub use crate::spent::{row_or_tombstone, row_unless_intended};
 
 pub use crate::audit::audit;
 pub use crate::crashes::{crashes, may_take_over};
@@ -16,69 +23,19 @@ pub use crate::ends::ending;
 pub use crate::hosts::ambiguity;
 pub use crate::hours::usage;
 pub use crate::identity::{cluster, is_empty};
-pub use crate::keyring::{keyring, revocations, revoked_between};
-use crate::ledger::StoredTeam;
+pub use crate::keyring::{keyring, keyring_under, revocations, revoked_between};
 pub use crate::ledger::admit_wake_beside;
 pub use crate::loans::{borrowed, remains};
 pub use crate::migrations::{migrations, newcomers, round, running_migrations};
 pub use crate::namesakes::list_namesakes;
 pub use crate::nodes::{arrival, has_left, is_admitted, is_passed_over};
-use crate::pins::StoredPin;
 pub use crate::quota::{counts_sizes, storage_room};
-pub use crate::secrets::{keyring_under, lacks_first_secrets};
+pub use crate::secrets::lacks_first_secrets;
 pub use crate::siblings::branches;
 pub use crate::spent::is_spent;
 pub use crate::stamps::stamp;
-use crate::table::{collect, collect_from, decode, keys_between, load};
 pub use crate::trash::{OVERSTAY_MS_MAX, list_trash, trashed};
 pub use crate::version::{is_0_4, version};
-use crate::{Backup, Entry, NodeRecord, Table, keys, trash};
-
-/// The most that one page of a list holds.
-pub const PAGE_MAX: usize = 10_000;
-
-pub fn entry(table: &impl Table, id: DatabaseId) -> Option<Entry> {
-    let mut entry: Entry = load(table, &keys::row(id))?;
-    crate::terms::allow_for_fences(table, &mut entry.row);
-    Some(entry)
-}
-
-pub fn row(table: &impl Table, id: DatabaseId) -> Option<Row> {
-    entry(table, id).map(|entry| entry.row)
-}
-
-/// The row, or a tombstone if it has been dropped.
-pub fn row_or_tombstone(table: &impl Table, id: DatabaseId) -> Option<Row> {
-    row(table, id).or_else(|| is_spent(table, id).then(|| Row::tombstone(id, Timestamp(0))))
-}
-
-/// The same, but absent for a database that was only announced. The table knows nothing of its creation.
-pub fn row_unless_intended(table: &impl Table, id: DatabaseId) -> Option<Row> {
-    row_or_tombstone(table, id).filter(|_| !entry(table, id).is_some_and(|entry| entry.is_intended()))
-}
-
-pub fn lookup(table: &impl Table, name: &str) -> Option<Entry> {
-    let (own, team) = split(name);
-    let find = |own| Some((own, keys::last_id(&table.get(&keys::name(team, own))?)));
-    let (own, id) = find(own).or_else(|| find(name_in_label(own, name.split_once('@')?.1)?))?;
-    let entry = entry(table, id).filter(|entry| entry.row.own_name() == own);
-    Some(entry.expect("this catalog member's disk is damaged: a name leads to the wrong row"))
-}
-
-/// When a database got its name: as its creation began, unless it was undeleted or renamed since.
-pub fn named_at(table: &impl Table, id: DatabaseId) -> Timestamp {
-    let time = |bytes: Vec<u8>| Timestamp(u64::from_be_bytes(bytes.try_into().expect("it is a u64")));
-    table.get(&keys::named(id)).map_or(id.time(), time)
-}
-
-/// All of a team's databases, with those in its trash.
-pub fn owned(table: &impl Table, team: &str) -> Vec<DatabaseId> {
-    let mut ids = collect(table, &keys::name(Some(team), ""), |_, id| keys::last_id(id));
-    ids.extend(collect(table, &keys::trash_named(Some(team), None), |key, _| keys::last_id(key)));
-    ids.sort_unstable();
-    ids.dedup();
-    ids
-}
 
 /// The default group has no index, so its list also costs for the other groups' databases that it passes.
 pub fn list(table: &impl Table, List { team, group, prefix, after, limit }: &List) -> Vec<Row> {
@@ -100,10 +57,6 @@ pub fn list(table: &impl Table, List { team, group, prefix, after, limit }: &Lis
         rows.extend(found.iter().filter_map(|(_, id)| row(table, *id)).filter(is_member));
     }
     rows
-}
-
-pub fn pins(table: &impl Table, database: DatabaseId) -> Vec<Pin> {
-    collect(table, &keys::pins_on(database), |_, pin| decode::<StoredPin>(pin).0)
 }
 
 /// Up to `limit` rows, in order of id.
@@ -171,20 +124,6 @@ pub fn due(table: &impl Table, now: Timestamp, limit: usize) -> Vec<Entry> {
     due.iter().filter_map(|key| entry(table, keys::last_id(key))).collect()
 }
 
-pub fn nodes(table: &impl Table) -> Vec<NodeRecord> {
-    collect(table, keys::NODES, |_, record| decode(record))
-}
-
-pub fn team(table: &impl Table, name: &str) -> Option<Team> {
-    load(table, &keys::team(name)).filter(StoredTeam::exists).map(|team| without_trash(table, team))
-}
-
-/// A team is billed for what its deleted databases store, but that doesn't count against its quota.
-fn without_trash(table: &impl Table, StoredTeam(mut team): StoredTeam) -> Team {
-    team.totals.stored_bytes -= trash::bytes(table, &team.name);
-    team
-}
-
 pub fn teams(table: &impl Table, request: &ListTeams) -> Vec<Team> {
     let from = keys::after(keys::team(request.after.as_deref().unwrap_or_default()));
     let limit = PAGE_MAX.min(request.limit as usize);
@@ -203,11 +142,9 @@ pub fn totals(table: &impl Table) -> Totals {
     load::<StoredTeam>(table, &keys::team("")).map(|team| team.0.totals).unwrap_or_default()
 }
 
-/// Absent until the catalog is founded.
-pub fn backup(table: &impl Table) -> Option<Backup> {
-    load(table, keys::BACKUP)
-}
-
-pub fn node(table: &impl Table, name: &NodeName) -> Option<NodeRecord> {
-    load(table, &keys::node(name))
+/// Whether a catalog before that of this `era` may have created the row, and given out terms of which nothing is known.
+pub fn is_lost_creation(table: &impl Table, era: u64, row: &Row) -> bool {
+    // Until the first fence, a sender may be of a version that names no era.
+    let is_from_before = row.extras.sent_in_era.map_or(era > 0 && fences(table) > 0, |sent| sent != era);
+    is_from_before && row_unless_intended(table, row.id).is_none()
 }

@@ -9,7 +9,7 @@ use tidewell_wire::catalog::{Loss, Refusal};
 use tidewell_wire::row::{Rewind, Segment, Usage};
 
 use crate::Entry;
-use crate::op::{Verdict, require};
+use crate::verdict::{Verdict, require};
 
 impl Entry {
     pub(crate) fn require_whole(&self) -> Verdict {

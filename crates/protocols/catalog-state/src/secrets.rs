@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
-use tidewell_wire::keyring::{Key, Keyring, Kind, ReadKeyringUnder};
+use tidewell_core::Format;
+use tidewell_wire::keyring::{Key, Keyring, Kind};
 use tidewell_wire::signed::Fingerprint;
-use tidewell_wire::team::Team;
 
-use crate::op::{Verdict, require};
 use crate::table::{has_any, load};
-use crate::{Table, TableMut, keys, read};
+use crate::verdict::{Verdict, require};
+use crate::{Table, TableMut, keys};
 
 /// By the keys' ids.
 #[derive(Default, Serialize, Deserialize)]
@@ -46,7 +45,7 @@ pub(crate) fn note_first(table: &mut impl TableMut, secrets: Vec<Fingerprint>) -
     Ok(())
 }
 
-fn has_ended<'a, T: Table>(
+pub(crate) fn has_ended<'a, T: Table>(
     table: &T,
     team: &str,
     accepted: &'a [Fingerprint],
@@ -61,16 +60,6 @@ fn has_ended<'a, T: Table>(
         (Kind::Token, None, Some(first)) => first.iter().all(is_gone),
         (Kind::Signer, None, Some(first)) => first.iter().any(is_gone),
     }
-}
-
-pub fn keyring_under(
-    table: &impl Table,
-    now: Timestamp,
-    ReadKeyringUnder { team, accepted }: &ReadKeyringUnder,
-) -> Option<(Team, Keyring)> {
-    let ((team, mut ring), has_ended) = (read::keyring(table, now, team)?, has_ended(table, team, accepted));
-    ring.keys.retain(|key| !has_ended(key));
-    Some((team, ring))
 }
 
 /// Drops the ended keys that would keep `new` from its name, or from a place.

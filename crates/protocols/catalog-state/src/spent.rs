@@ -8,9 +8,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Timestamp};
+use tidewell_wire::row::Row;
 
+use crate::records::{self, entry, row};
 use crate::table::{collect_from, load};
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys, version};
 
 /// How old an id must be before a span takes it in.
 const AGE_MS: u64 = 24 * 60 * 60 * 1000;
@@ -44,7 +46,9 @@ pub fn is_spent(table: &impl Table, id: DatabaseId) -> bool {
 pub(crate) fn spend(table: &mut impl TableMut, now: Timestamp, id: DatabaseId) {
     table.put(&keys::spent(id), &[]);
     // A table from a release without spans has no version, so its log has the same effects when it is applied again.
-    let Some(era) = read::version(table).and(read::backup(table)).map(|backup| backup.era) else { return };
+    let Some(era) = version::version(table).and(records::backup(table)).map(|backup| backup.era) else {
+        return;
+    };
     let before = Spans::of(table);
     let mut spans = before.clone();
     if spans.0.last().is_none_or(|(last, _)| *last != era) {
@@ -78,4 +82,14 @@ pub fn unspend_the_present(table: &mut impl TableMut, now: Timestamp) {
     if spans != before {
         table.put(keys::SPENT_SPANS, &spans.encode());
     }
+}
+
+/// The row, or a tombstone if it has been dropped.
+pub fn row_or_tombstone(table: &impl Table, id: DatabaseId) -> Option<Row> {
+    row(table, id).or_else(|| is_spent(table, id).then(|| Row::tombstone(id, Timestamp(0))))
+}
+
+/// The same, but absent for a database that was only announced. The table knows nothing of its creation.
+pub fn row_unless_intended(table: &impl Table, id: DatabaseId) -> Option<Row> {
+    row_or_tombstone(table, id).filter(|_| !entry(table, id).is_some_and(|entry| entry.is_intended()))
 }

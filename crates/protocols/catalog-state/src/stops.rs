@@ -7,9 +7,9 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::Row;
 use tidewell_wire::stops::{FRAMES_A_GENERATION_MAX, ReadStops, Stop, StopChange, StopList, StopsAhead};
 
-use crate::op::{Verdict, require};
 use crate::table::{collect, collect_from, decode, load};
-use crate::{Table, TableMut, keys, read};
+use crate::verdict::{Verdict, require};
+use crate::{Table, TableMut, keys, records};
 
 /// A replica that is further behind gets every page.
 pub const STOPS_MAX: u32 = 16_384;
@@ -27,7 +27,7 @@ pub fn ahead(
     table: &impl Table,
     ReadStops { database, generation, frames }: ReadStops,
 ) -> Option<StopsAhead> {
-    let row = read::row(table, database).filter(|row| !row.deleted)?;
+    let row = records::row(table, database).filter(|row| !row.deleted)?;
     let (all, first) = (keys::generation(database, generation), keys::stop(database, generation, frames));
     let stops = collect_from(table, &all, &first, usize::MAX, |_, stop| decode(stop));
     Some(StopsAhead { fence: fence(table), list: list_of(table, &row), stops, row })

@@ -14,9 +14,9 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::rebuild::lineage;
 use tidewell_wire::row::Row;
 
-use crate::op::Verdict;
+use crate::verdict::Verdict;
 use crate::version::is_0_4;
-use crate::{Table, TableMut, keys, read};
+use crate::{Table, TableMut, keys};
 
 /// The longest run of one row's terms that a catalog can forget without being found behind.
 const RUN: u64 = 1 << 10;
@@ -40,13 +40,6 @@ pub fn skip_terms(table: &mut impl TableMut) {
 pub fn count_afresh(table: &mut impl TableMut) {
     table.delete(keys::FENCES);
     skip_terms(table);
-}
-
-/// Whether a catalog before that of this `era` may have created the row, and given out terms of which nothing is known.
-pub fn is_lost_creation(table: &impl Table, era: u64, row: &Row) -> bool {
-    // Until the first fence, a sender may be of a version that names no era.
-    let is_from_before = row.extras.sent_in_era.map_or(era > 0 && fences(table) > 0, |sent| sent != era);
-    is_from_before && read::row_unless_intended(table, row.id).is_none()
 }
 
 /// Only a rebuild begins a lineage, and it does so for the term and the generation together.

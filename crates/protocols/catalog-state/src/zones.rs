@@ -10,9 +10,9 @@ use tidewell_wire::catalog::{Change, Refusal};
 use tidewell_wire::fleet::{NodeState, Role, log_zones_min};
 use tidewell_wire::row::{Row, Segment};
 
-use crate::op::{Verdict, require};
 use crate::table::load;
-use crate::{Table, TableMut, keys, nodes, read};
+use crate::verdict::{Verdict, require};
+use crate::{Table, TableMut, keys, nodes, records};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
@@ -42,7 +42,7 @@ pub fn rule(table: &impl Table) -> Option<Rule> {
 }
 
 fn are_named(table: &impl Table) -> bool {
-    log_zones_min(read::nodes(table).iter().map(|record| &record.state)) > 0
+    log_zones_min(records::nodes(table).iter().map(|record| &record.state)) > 0
 }
 
 /// The step that is to come once the rows allow it.
@@ -97,7 +97,7 @@ pub fn loose_segments(table: &impl Table, row: &Row) -> Vec<SegmentId> {
 
 /// Whether one zone may have a whole quorum. A node that names no zone may be in any.
 fn is_loose(table: &impl Table, segment: &Segment, anchors: &[NodeName]) -> bool {
-    let zone_of = |node: &NodeName| read::node(table, node)?.state.info.zone;
+    let zone_of = |node: &NodeName| records::node(table, node)?.state.info.zone;
     let members = segment.members.each_ref().map(|member| (&member.node, zone_of(&member.node)));
     members.iter().any(|(_, zone)| {
         let mut outside = members.iter().filter(|(_, its)| its.is_some() && its != zone);

@@ -8,65 +8,44 @@
 mod archive;
 mod attendants;
 mod backup;
+mod backup_keys;
 mod barrier;
 mod crowd;
 mod disk;
+mod entries;
+mod fence;
+mod fetches;
 mod hours;
 mod identity;
 mod leader;
+mod marker;
 mod member;
+mod membership;
+mod options;
 mod probe;
 mod proposer;
 mod raft;
+mod retry;
+mod saved;
 mod service;
+mod store_watch;
+mod timings;
+mod upkeep;
 
 use std::sync::Arc;
 
 use anyhow::Context;
 use openraft::errors::Fatal;
-use tidewell_catalog_state::terms;
-use tidewell_core::NodeName;
 use tidewell_net::Router;
 use tidewell_node::{Node, NodeArgs, recover_from};
 use tidewell_wire::fleet::{Role, Vitals};
 
 use crate::disk::{LogStore, State};
 use crate::member::Member;
+pub use crate::options::Options;
 use crate::raft::elections;
 use crate::raft::gate::Gate;
 use crate::raft::succession::Succession;
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct Options {
-    /// Memory for cached rows
-    #[arg(long, default_value_t = 64, value_name = "MB")]
-    pub cache_mb: usize,
-    /// How often the leader measures the nodes' loads, and moves a few busy databases
-    #[arg(long, default_value_t = 4000, value_name = "MS", value_parser = clap::value_parser!(u64).range(50..=3_600_000))]
-    pub balance_every_ms: u64,
-    /// No database is moved off a node with less load than this many small requests a second
-    #[arg(long, default_value_t = 200, value_name = "N")]
-    pub balance_above: u32,
-    /// If every member is empty, rebuild the catalog from its backup in the store. Give this to the first member
-    #[arg(long)]
-    pub rebuild: bool,
-    /// Let a rebuild go ahead although no node has a disk of the cluster that wrote the store. That cluster must
-    /// never use this store again. Give this to every member
-    #[arg(long)]
-    pub take_over_store: bool,
-    /// Let a start or a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    pub rebuild_without: Vec<NodeName>,
-    /// Go on without a log node or member that is silent for this long. That can lose commits if another node's disk has
-    /// been restored from a copy. Give this to every member [default: wait for `tidewell nodes go-on`]
-    // Off by default, because of that loss. Turn it on where no disk is ever restored from a copy, and no operator may be
-    // at hand after a power cut. See journal/decisions/catalog/going-on-without-nodes.md.
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..))]
-    pub give_up_after_ms: Option<u64>,
-    /// For tests: rebuild the catalog after fewer restarts
-    #[arg(long, hide = true, default_value_t = terms::FENCES_MAX, value_parser = clap::value_parser!(u64).range(2..=terms::FENCES_MAX))]
-    pub fences_max: u64,
-}
 
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     anyhow::ensure!(!args.catalog.is_empty(), "a catalog member needs --catalog");
@@ -84,18 +63,18 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let state = State::open(folder, options.cache_mb << 20).with_context(damaged)?;
     let gate = Gate::new(node.clone(), log, state, &options).await.with_context(damaged)?;
 
-    let slot = member::Slot::default();
+    let slot = leader::slot::Slot::default();
     let router = service::routes(raft::peers::routes(Router::new(), &gate), &slot);
-    let router = raft::stall::routes(router, &gate, &slot);
+    let router = raft::stall::routes(router, &gate, &slot.attendants, slot.serves());
     let succession = Succession::new(gate.clone());
     let router = succession.routes(slot.attendants.routes(router));
-    node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, &slot))?;
+    node.serve(identity::check_store(gate.callers.routes(router, &gate), &gate, slot.serves()))?;
 
     identity::refuse_if_copied(&gate).await;
     let caller = gate.clone();
     tokio::spawn(async move { raft::roll::keep(&caller).await });
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
-    let member = Member::start(&gate, raft, options, &slot)?;
+    let member = Member::start(&gate, raft, options, slot.attendants.clone())?;
     slot.fill(member.clone());
     let gate_open = Arc::clone(&gate);
     node.report(move || Vitals { ready: gate_open.is_open(), ..Vitals::default() });
@@ -114,14 +93,14 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
         tokio::try_join!(
             elections,
             succession.watch(raft),
-            raft::succession::store::watch(&watched, &gate.store),
+            store_watch::watch(&watched, &gate.store),
             raft::absence::watch(&gate, *raft.node_id()),
             watched.watch_raft()
         )
     });
     let keep =
-        async { disk::keep(&member).await.inspect_err(|error| recover_from(format_args!("{error:#}"))) };
-    let ended = tokio::try_join!(async { watch.await? }, keep, leader::take_turns(&member));
+        async { upkeep::keep(&member).await.inspect_err(|error| recover_from(format_args!("{error:#}"))) };
+    let ended = tokio::try_join!(async { watch.await? }, keep, leader::take_turns(&member, &slot));
     if let Err(Fatal::StorageError(fault)) = member.raft.is_initialized().await {
         recover_from(fault);
     }

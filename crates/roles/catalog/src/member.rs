@@ -1,31 +1,28 @@
 //! A member of the catalog whose Raft is running.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::RwLock;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
-use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::FleetVersion;
 use tokio::sync::Notify;
 
-use crate::Options;
 use crate::attendants::Attendants;
-use crate::backup::Saved;
 use crate::barrier::Barrier;
 use crate::disk::{LogStore, State};
-use crate::identity::Callers;
-use crate::leader::Leader;
+use crate::options::Options;
 use crate::proposer::Proposer;
 use crate::raft::Raft;
 use crate::raft::behind::Behind;
+use crate::raft::callers::Callers;
 use crate::raft::gate::Gate;
 use crate::raft::members::Directory;
+use crate::saved::Saved;
 
 pub struct Member {
     pub node: Arc<Node>,
@@ -44,8 +41,8 @@ pub struct Member {
     pub saved: Saved,
     /// A request of the leader's to the store is slow, or has failed.
     pub store_doubted: Notify,
-    pub audit_fetches: crate::archive::Fetches,
-    pub leader: RwLock<Option<Arc<Leader>>>,
+    pub audit_fetches: crate::fetches::Fetches,
+
     pub metrics: Metrics,
 }
 
@@ -84,7 +81,12 @@ impl fmt::Debug for AppliedIndex {
 }
 
 impl Member {
-    pub fn start(gate: &Arc<Gate>, raft: Raft, options: Options, slot: &Slot) -> anyhow::Result<Arc<Self>> {
+    pub fn start(
+        gate: &Arc<Gate>,
+        raft: Raft,
+        options: Options,
+        attendants: Attendants,
+    ) -> anyhow::Result<Arc<Self>> {
         let node = gate.node.clone();
         let registry = &node.metrics;
         let applied = AppliedIndex(gate.state.clone());
@@ -127,13 +129,13 @@ impl Member {
             directory: gate.directory.clone(),
             behind: gate.behind.clone(),
             callers: gate.callers.clone(),
-            attendants: slot.attendants.clone(),
+            attendants,
             proposer,
             barrier,
             saved: Saved::default(),
             store_doubted: Notify::new(),
             audit_fetches: Default::default(),
-            leader: RwLock::default(),
+
             node,
             raft,
             log: gate.log.clone(),
@@ -158,24 +160,5 @@ impl Member {
         let mut changes = self.raft.server_metrics();
         while changes.changed().await.is_ok() {}
         anyhow::bail!("Raft has stopped: {:?}", self.raft.is_initialized().await)
-    }
-}
-
-/// Where handlers find the member. It is empty while the restart gate waits for the other members.
-#[derive(Clone, Default)]
-pub struct Slot {
-    member: Arc<OnceLock<Arc<Member>>>,
-    pub attendants: Attendants,
-}
-
-impl Slot {
-    pub fn fill(&self, member: Arc<Member>) {
-        self.member.get_or_init(|| member);
-    }
-
-    pub fn leader(&self) -> Answer<Arc<Leader>> {
-        let member = self.member.get().ok_or(CatalogError::NotLeader { leader_address: None })?;
-        let leader = member.leader.read().clone().filter(|leader| leader.has_quorum());
-        leader.ok_or_else(|| crate::raft::not_leader(&member.raft))
     }
 }

@@ -19,7 +19,8 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::crowd::{Crowd, gap};
-use crate::raft::{Batch, Raft, not_leader};
+use crate::entries::Batch;
+use crate::raft::{Raft, not_leader};
 
 /// How many ops must be waiting for each further entry to be in flight. The later ones keep a busy leader applying one
 /// entry while the next are replicated.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{hold, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
-use tidewell_catalog_state::{Op, budgets, hours, read, terms};
+use tidewell_catalog_state::{Op, budgets, hours, read};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
@@ -30,15 +30,15 @@ use tidewell_wire::rebuild::{
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
 use tidewell_wire::trash::{ListNamesakes, ListTrash, ReadTrashed};
-use tidewell_wire::version::{Finalize, ReadVersion, Version};
+use tidewell_wire::version::{Finalize, ReadVersion};
 
-use crate::backup;
 use crate::disk::Layers;
-use crate::identity;
 use crate::leader::Leader;
-use crate::member::Slot;
+use crate::leader::slot::Slot;
+use crate::leader::witnesses::witness;
 use crate::probe::dial;
-use crate::raft::members::{self, Join};
+use crate::raft::members::Join;
+use crate::{backup, identity, membership};
 
 /// How long a deletion's sender, and a wake that meets one, wait for its seal.
 const SEAL_WAIT: Duration = Duration::from_secs(3);
@@ -151,7 +151,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok((leader.era, leader.member.state.read(tidewell_catalog_state::changes::last_change)))
         })
         .read(tidewell_catalog_state::stops::ahead)
-        .call(|leader, tidewell_wire::stops::AwaitWitnesses| async move { backup::witness(&leader).await })
+        .call(|leader, tidewell_wire::stops::AwaitWitnesses| async move { witness(&leader).await })
         .call(|leader, request| async move { leader.await_row(request).await })
         .call(|leader, request| async move { leader.await_changes(request).await })
         .call(|leader, ReadVersion| async move { leader.confirmed_version().await })
@@ -188,7 +188,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             if record.is_some_and(|it| it.state.is_retired()) {
                 return Err(CatalogError::Unavailable("that member's disk is retired".into()));
             }
-            members::join(&leader.member.raft, join).await
+            membership::join(&leader.member.raft, join).await
         })
         .read(|table, ReadRows(ids)| ids.into_iter().map(|id| read::row(table, id)).collect())
         .read(|table, IsLogNeeded(node)| read::is_log_needed(table, &node))
@@ -270,7 +270,7 @@ async fn command(leader: Arc<Leader>, sender: Option<Role>, mut command: Command
         _ => None,
     };
     let is_lost =
-        |row: &Row| leader.member.state.read(|table| terms::is_lost_creation(table, leader.era, row));
+        |row: &Row| leader.member.state.read(|table| read::is_lost_creation(table, leader.era, row));
     if created.as_deref().is_some_and(is_lost) {
         return Ok(Applied { verdict: Err(Refusal::Superseded), row: None });
     }
@@ -419,7 +419,7 @@ async fn remove_member(leader: &Leader, name: &NodeName, disk: DiskId) -> Answer
         join_all(members.iter().map(|node| dial(|| leader.member.node.network.link_to(&node.info)))).await;
     let alive = members.iter().zip(answers).filter(|(_, probe)| matches!(probe, Probe::Answered(_)));
     let alive: Vec<_> = alive.map(|(node, _)| node.info.name.as_str()).collect();
-    members::remove(&leader.member.raft, name.as_str(), &alive).await
+    membership::remove(&leader.member.raft, name.as_str(), &alive).await
 }
 
 #[test]

@@ -7,17 +7,17 @@ use tidewell_net::{Link, Router};
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
-use tidewell_wire::balance::{AskHeir, Bequeath};
+use tidewell_wire::balance::{AskHeir, Bequeath, HandOn};
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{
     Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, SqlOnce, Survey, Suspend,
     Target, Vouch,
 };
-use tidewell_wire::fleet::HandOn;
+use tidewell_wire::keyring::{TeamRevoked, VouchForTeam};
 use tidewell_wire::migrations::AwaitRestores;
 use tidewell_wire::page::Evict;
 use tidewell_wire::rebuild::EndEra;
-use tidewell_wire::team::{QuotaSet, TeamRevoked, VouchForTeam};
+use tidewell_wire::team::QuotaSet;
 
 use crate::control::departure::{self, Cause};
 use crate::control::slow::SlowRequests;

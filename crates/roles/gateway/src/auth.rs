@@ -6,8 +6,6 @@
 //! A management call can make tokens and delete
 //! databases, so it reads the epoch afresh. Work that lasts checks its grant again before each effect.
 
-mod first_version;
-mod grant;
 mod own_signed;
 mod public_keys;
 mod recoveries;
@@ -22,19 +20,19 @@ use tidewell_feed::Selection;
 use tidewell_hrana::code::{AUTH_JWT_INVALID, AUTH_JWT_MISSING};
 use tidewell_node::{Node, TeamEpochs};
 use tidewell_wire::compute::Token;
-use tidewell_wire::keyring::{Keyring, Kind, ReadKeyringUnder};
+use tidewell_wire::keyring::{Keyring, ReadKeyringUnder};
 use tidewell_wire::signed::Signer;
 use tidewell_wire::team::Team;
 
-use self::grant::Standing;
-pub use self::grant::{Grant, Scope, Tenancy};
+use self::recoveries::Recoveries;
+use crate::failure::{Failure, Result};
+use crate::grant::Standing;
+use crate::places::Place;
+
 pub use self::own_signed::OwnSigned;
 pub use self::public_keys::KINDS_OF_KEY;
-use self::recoveries::Recoveries;
 pub use self::secrets::{Secret, Secrets};
-use crate::failure::{Failure, Result};
-
-use crate::server::Place;
+pub use crate::grant::{Grant, Scope, Tenancy};
 
 /// How far a compute's reading of the cluster's clock may be behind this gateway's.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
@@ -69,7 +67,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    pub fn new(node: &Arc<Node>, options: &crate::Options) -> Self {
+    pub fn new(node: &Arc<Node>, options: &crate::options::Options) -> Self {
         Self {
             secrets: Secrets::new(&node.credentials),
             revisions: node.credentials.revisions(),

@@ -12,14 +12,15 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::Options;
-use crate::api::Recorder;
-use crate::api::{Pace, Transfers};
 use crate::auth::Authority;
 use crate::body::Bodies;
 use crate::meter::Meter;
 use crate::metrics::Metrics;
+use crate::options::Options;
+use crate::pace::Pace;
+use crate::recorder::Recorder;
 use crate::routing::{Peers, Routes};
+use crate::transfers::Transfers;
 
 pub struct Gateway {
     pub node: Arc<Node>,
@@ -30,12 +31,12 @@ pub struct Gateway {
     pub routes: Arc<Routes>,
     pub peers: Arc<Peers>,
     pub transfers: Transfers,
-    pub copies: crate::api::sync::Copies,
-    pub departures: crate::sql::Departures,
+
+    pub departures: crate::departures::Departures,
     pub pace: Pace,
     pub recorder: Recorder,
     pub meter: Arc<Meter>,
-    pub reviews: crate::server::Reviews,
+    pub reviews: crate::places::ended::Reviews,
     /// Turns at visiting all of a team's databases, to tell them of a revocation.
     pub revocations: Shares,
     pub queries_on_each: Shares,
@@ -67,7 +68,7 @@ impl Gateway {
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
             transfers: Transfers::new(&node)?,
-            copies: Default::default(),
+
             departures: Default::default(),
             recorder: Recorder::start(node.catalog.clone()),
             pace: Pace::in_fleet_of(node.clone()),
@@ -79,7 +80,7 @@ impl Gateway {
             stopping: CancellationToken::new(),
             tasks: TaskTracker::new(),
             metrics,
-            traces: Arc::new(Semaphore::new(crate::sql::TRACES_AT_ONCE)),
+            traces: Arc::new(Semaphore::new(TRACES_AT_ONCE)),
             options,
             node,
         }))
@@ -107,3 +108,6 @@ impl Gateway {
         }
     }
 }
+
+/// When everything is slow, a sample says as much, and adds no load.
+pub const TRACES_AT_ONCE: usize = 4;

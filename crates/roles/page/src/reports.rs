@@ -8,7 +8,6 @@ use tidewell_wire::page::PageError;
 
 use crate::database::Database;
 use crate::server::Server;
-use crate::vouching;
 
 const COUNT_FAILING_EVERY: Duration = Duration::from_secs(5);
 

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::record::{Event, Life, Micros, What};
+use crate::model::Life;
+use crate::record::{Event, Micros, What};
 
 const NEVER: Micros = Micros::MAX;
 

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 
 use super::absences::Absences;
-use super::{Promise, REPLICA_LAG, Report};
-use crate::model::ANOTHER_LIFE;
-use crate::record::{Event, Failure, Life, Micros, Source, What};
+use super::{REPLICA_LAG, Report};
+use crate::model::{ANOTHER_LIFE, Life};
+use crate::promise::Promise;
+use crate::record::{Event, Failure, Micros, Source, What};
 
 const WRITERS_WAIT: Micros = 30_000_000;
 /// A suspend runs a statement again, unless it has used this much CPU.

@@ -4,9 +4,10 @@
 
 use std::collections::HashMap;
 
-use super::{Promise, Report, Writes};
-use crate::model::{Cell, Cells};
-use crate::record::{Audit, Event, Op, Seen, What};
+use super::{Report, Writes};
+use crate::model::{Cell, Cells, Op};
+use crate::promise::Promise;
+use crate::record::{Audit, Event, Seen, What};
 
 enum Step {
     Enter(Op),

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use super::timeline::Timeline;
-use super::{Promise, REPLICA_LAG, Report, Writes};
-use crate::record::{Event, Failure, Life, Op, Source, What};
+use super::{REPLICA_LAG, Report, Writes};
+use crate::model::{Life, Op};
+use crate::promise::Promise;
+use crate::record::{Event, Failure, Source, What};
 
 pub fn check(events: &[Event], writes: &Writes, report: &mut Report) {
     let mut timelines: BTreeMap<Life, Timeline> = BTreeMap::new();

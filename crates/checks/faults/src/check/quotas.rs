@@ -1,6 +1,7 @@
 //! What a team's databases hold, against its quota and against the answers to their writes.
 
-use super::{Promise, Report};
+use super::Report;
+use crate::promise::Promise;
 use crate::record::{Event, What};
 
 /// Room is set aside for new pages, so each database may also fill what is left of a few old ones.

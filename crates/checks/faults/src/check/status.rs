@@ -1,7 +1,8 @@
 //! What a database's status and usage say, against what clients have been told by other means.
 
+use super::Report;
 use super::timeline::Timeline;
-use super::{Promise, Report};
+use crate::promise::Promise;
 use crate::record::{Event, Micros, Usage, What};
 
 /// `events` are one life's, in the order of their ends. Its status is asked for by one caller at a time.

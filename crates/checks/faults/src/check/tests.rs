@@ -1,11 +1,10 @@
 //! The checker on histories that are right, and on histories with one thing wrong.
 
-use super::{Promise, REPLICA_LAG, check};
+use super::{REPLICA_LAG, check};
 use crate::library::Joined;
-use crate::model::{Cells, Change, KEYS};
-use crate::record::{
-    Ack, Audit, Event, Failure, Life, Link, Op, Seen, Source, Status, Target, Told, Usage, What,
-};
+use crate::model::{Cells, Change, KEYS, Life, Op};
+use crate::promise::Promise;
+use crate::record::{Ack, Audit, Event, Failure, Link, Seen, Source, Status, Target, Told, Usage, What};
 
 const REPLICA: Source = Source::Replica { min_position: None };
 

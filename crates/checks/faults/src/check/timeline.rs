@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::{Promise, Report};
-use crate::record::{Event, Micros, Op, Target};
+use super::Report;
+use crate::model::Op;
+use crate::promise::Promise;
+use crate::record::{Event, Micros, Target};
 
 /// Timestamps may be rounded to a millisecond, on either side.
 const ROUNDING: Micros = 2000;

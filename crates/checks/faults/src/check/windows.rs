@@ -1,6 +1,7 @@
 //! Whether a point can have left a history window that changes.
 
-use super::{Promise, Report};
+use super::Report;
+use crate::promise::Promise;
 use crate::record::{Event, Micros, What};
 
 /// Timestamps are in whole milliseconds.

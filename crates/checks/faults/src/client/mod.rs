@@ -10,34 +10,16 @@ use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde_json::{Value, json};
-pub use stream::{Answer, Stream, Transport};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 use crate::record::Failure;
 
+pub use stream::{Answer, Stream, Transport};
+
+pub use crate::statement::Statement;
+
 /// Longer than a gateway holds a request, and than a writer waits for its turn.
 pub const TIMEOUT: Duration = Duration::from_secs(45);
-
-#[derive(Clone, Debug)]
-pub struct Statement {
-    pub sql: String,
-    pub arguments: Vec<u64>,
-}
-
-impl Statement {
-    pub fn new(sql: &str) -> Self {
-        Self::with(sql, [])
-    }
-
-    pub fn with<const N: usize>(sql: &str, arguments: [u64; N]) -> Self {
-        Self { sql: sql.into(), arguments: arguments.into() }
-    }
-
-    fn json(&self) -> Value {
-        let argument = |number: &u64| json!({"type": "integer", "value": number.to_string()});
-        json!({"sql": self.sql, "args": self.arguments.iter().map(argument).collect::<Value>()})
-    }
-}
 
 /// How SQL is put on the wire.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -166,5 +148,12 @@ impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
         let code = if error.is_connect() { Self::NOT_SENT } else { Self::NO_ANSWER };
         Self::local(code, anyhow::Error::from(error).root_cause())
+    }
+}
+
+impl Statement {
+    fn json(&self) -> Value {
+        let argument = |number: &u64| json!({"type": "integer", "value": number.to_string()});
+        json!({"sql": self.sql, "args": self.arguments.iter().map(argument).collect::<Value>()})
     }
 }

@@ -9,8 +9,9 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
-use super::{Client, Dialect, Statement, TIMEOUT, failure, malformed, parse, position, protobuf, send};
+use super::{Client, Dialect, TIMEOUT, failure, malformed, parse, position, protobuf, send};
 use crate::record::{Failure, Source};
+use crate::statement::Statement;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Transport {

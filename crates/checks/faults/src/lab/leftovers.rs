@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::{LISTEN_PORT, Lab, STORE, STORE_ACCESS_KEY};
-use crate::check::Promise;
+use crate::promise::Promise;
 use crate::{PATIENCE, patiently, sleep_ms};
 
 const EXAMPLES_MAX: usize = 20;

@@ -8,6 +8,7 @@
 //! ```
 
 mod disk;
+mod episode;
 mod leftovers;
 mod local;
 mod machines;
@@ -25,24 +26,26 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use local::Local;
-pub use machines::{LISTEN_PORT, Launch, Machines, Network, Process, Signal, Volume};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-pub use tidewell_relay::NodeId;
 use tokio::task::JoinHandle;
 
-use crate::check::Promise;
 use crate::client::Client;
-use crate::nemesis::{Episode, zones};
+use crate::promise::Promise;
 use crate::record::{Micros, Recorder};
 use crate::workload::Session;
 use crate::{PATIENCE, patiently, sleep_ms};
+
+pub use episode::Episode;
+pub use machines::{LISTEN_PORT, Launch, Machines, Network, Process, Signal, Volume};
+pub use tidewell_relay::NodeId;
 
 /// Plans name nodes by number, so all the labs of one process have the same nodes.
 static HAS_FIVE_MEMBERS: OnceLock<bool> = OnceLock::new();
@@ -559,4 +562,13 @@ impl Drop for Lab {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+/// Each role's nodes take turns, so the first zone has two log nodes. The store is in none.
+pub fn zones() -> [Vec<NodeId>; 3] {
+    let of_zone = |zone| {
+        let roles = ["catalog", "log", "page", "compute", "gateway"].into_iter();
+        roles.flat_map(|role| nodes_of(&[role]).into_iter().skip(zone).step_by(3)).collect()
+    };
+    std::array::from_fn(of_zone)
 }

@@ -13,9 +13,10 @@ use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use serde_json::{Value, json};
 
 use super::Lab;
-use crate::check::Promise;
-use crate::client::{Client, Statement, Stream, Transport};
+use crate::client::{Client, Stream, Transport};
+use crate::promise::Promise;
 use crate::record::{Failure, Source, What};
+use crate::statement::Statement;
 use crate::workload::Database;
 use crate::{PATIENCE, patiently, sleep_ms};
 

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde_json::Value;
 
 use super::Lab;
-use crate::check::Promise;
+use crate::promise::Promise;
 use crate::workload::Database;
 use crate::{PATIENCE, patiently};
 

@@ -13,9 +13,9 @@ use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::task::JoinHandle;
 
 use super::Nemesis;
-use crate::check::Promise;
 use crate::client::Transport;
 use crate::lab::NodeId;
+use crate::promise::Promise;
 use crate::record::{Micros, Source, What};
 use crate::workload::{Database, Operator, Origin, Session};
 use crate::{PATIENCE, patiently, sleep_ms};

@@ -8,10 +8,11 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use crate::check::Promise;
-use crate::client::{Statement, Stream, Transport};
+use crate::client::{Stream, Transport};
 use crate::lab::{Lab, NodeId};
+use crate::promise::Promise;
 use crate::record::{Source, What};
+use crate::statement::Statement;
 use crate::workload::query_file;
 use crate::{patiently, sleep_ms};
 

@@ -11,8 +11,7 @@ use crate::client::Transport;
 use crate::lab::Lab;
 use crate::model::{Change, KEYS, PAD_BYTES_MAX};
 use crate::record::{Source, What};
-use crate::scene::commit;
-use crate::workload::{Database, Operator, Origin, Style, Workload};
+use crate::workload::{Database, Operator, Origin, Style, Workload, commit};
 use crate::{patiently, sleep_ms};
 
 /// Longer than any episode, so that a deleted database can always come back.

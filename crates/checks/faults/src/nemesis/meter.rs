@@ -10,9 +10,9 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::check::Promise;
 use crate::client::Client;
 use crate::lab::Lab;
+use crate::promise::Promise;
 use crate::{patiently, sleep_ms};
 
 /// What a crash may leave uncounted of a database that is under a budget.

@@ -17,16 +17,17 @@ mod zones;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use aimed::Episode;
 use fastrand::Rng;
 use plan::{Harm, Plan, Step, Victims};
 use serde_json::Value;
-pub use zones::zones;
 
-use crate::check::Promise;
 use crate::lab::{Lab, NodeId, nodes_of};
+use crate::promise::Promise;
 use crate::workload::{Database, Operator, Workload};
 use crate::{patiently, sleep_ms};
+
+pub use crate::lab::Episode;
+pub use crate::lab::zones;
 
 const DRAIN_WAIT: Duration = Duration::from_secs(5);
 

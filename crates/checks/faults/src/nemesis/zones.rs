@@ -4,16 +4,7 @@ use fastrand::Rng;
 
 use super::aimed::wait;
 use super::plan::{HEALTH_LAG_MS, Harm, Step, Victims};
-use crate::lab::{NodeId, every_node, nodes_of};
-
-/// Each role's nodes take turns, so the first zone has two log nodes. The store is in none.
-pub fn zones() -> [Vec<NodeId>; 3] {
-    let of_zone = |zone| {
-        let roles = ["catalog", "log", "page", "compute", "gateway"].into_iter();
-        roles.flat_map(|role| nodes_of(&[role]).into_iter().skip(zone).step_by(3)).collect()
-    };
-    std::array::from_fn(of_zone)
-}
+use crate::lab::{every_node, zones};
 
 pub(super) fn plan(rng: &mut Rng) -> Vec<Step> {
     let zones = zones();

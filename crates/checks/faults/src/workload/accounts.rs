@@ -5,10 +5,11 @@ use serde_json::{Value, json};
 
 use super::operator::passing;
 use super::{Database, Session};
-use crate::client::{Client, Statement, Stream, Transport, malformed};
+use crate::client::{Client, Stream, Transport, malformed};
 use crate::model::{self, Change};
 use crate::record::Source::{self, Primary};
 use crate::record::{Failure, Micros, What};
+use crate::statement::Statement;
 use crate::{REPLICA_LAG_MS, patiently, sleep_ms};
 
 const QUOTA: usize = 3;

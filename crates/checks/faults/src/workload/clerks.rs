@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 
 use super::session::decode;
 use super::{Session, Workload};
-use crate::check::Promise;
-use crate::client::{Statement, Stream, Transport};
-use crate::record::{Failure, Op, Source, What};
+use crate::client::{Stream, Transport};
+use crate::model::Op;
+use crate::promise::Promise;
+use crate::record::{Failure, Source, What};
 use crate::sleep_ms;
+use crate::statement::Statement;
 
 const CLERKS: usize = 4;
 const ROUNDS: usize = 60;

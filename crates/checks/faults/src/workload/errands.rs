@@ -7,11 +7,12 @@ use serde_json::{Value, json};
 
 use super::operator::passing;
 use super::{Database, Operator, Session};
-use crate::check::Promise;
-use crate::client::{Statement, Stream, Transport};
+use crate::client::{Stream, Transport};
 use crate::model::{self, Change};
+use crate::promise::Promise;
 use crate::record::Source::Primary;
 use crate::record::{Failure, What};
+use crate::statement::Statement;
 use crate::{patiently, sleep_ms};
 
 const COMMITS_AT_ONCE: usize = 6;

@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 
 use super::session::decode;
 use super::{Database, Family, Kind, Operator, Options, Origin, Session, Style, Workload, manage};
+use crate::client::Stream;
 use crate::client::Transport::{Cursor, Pipeline};
-use crate::client::{Statement, Stream};
 use crate::model::{self, Change, KEYS};
 use crate::record::{Failure, Seen, Source};
+use crate::statement::Statement;
 use crate::{library, sleep_ms};
 
 const HERD_CREATORS: u64 = 8;

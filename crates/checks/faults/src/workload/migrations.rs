@@ -4,10 +4,11 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::Session;
-use crate::client::{Client, Statement, Stream, Transport};
+use crate::client::{Client, Stream, Transport};
 use crate::record::Source::Primary;
 use crate::record::What;
 use crate::sleep_ms;
+use crate::statement::Statement;
 
 const LOOKS_MAX: usize = 50;
 

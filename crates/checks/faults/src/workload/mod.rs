@@ -30,21 +30,22 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-pub use operator::{Operator, Origin, Point};
 use parking_lot::Mutex;
-pub(crate) use session::query_file;
-pub use session::{Database, Session, Style};
-pub use surges::Surge;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::check::Promise;
 use crate::client::{Dialect, Transport};
 use crate::model::{self, Change, KEYS, PAD_BYTES_MAX};
+use crate::promise::Promise;
 use crate::record::{Source, Target};
 use crate::{PATIENCE, library, patiently, sleep_ms};
+
+pub use operator::{Operator, Origin, Point};
+pub(crate) use session::query_file;
+pub use session::{Database, Session, Style, commit};
+pub use surges::Surge;
 
 const IN_FLIGHT_MAX: usize = 24;
 const FAMILY_SIZE_MAX: usize = 3;

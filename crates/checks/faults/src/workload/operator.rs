@@ -8,10 +8,11 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 
 use super::session::{Database, Session, transaction};
-use crate::check::Promise;
-use crate::client::{Statement, Stream, Transport};
-use crate::model::{self, KEYS};
-use crate::record::{Failure, Life, Micros, Source, Target, What};
+use crate::client::{Stream, Transport};
+use crate::model::{self, KEYS, Life};
+use crate::promise::Promise;
+use crate::record::{Failure, Micros, Source, Target, What};
+use crate::statement::Statement;
 use crate::{library, sleep_ms};
 
 const RETRY_MS: u64 = 100;

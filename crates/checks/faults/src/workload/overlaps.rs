@@ -11,10 +11,11 @@ use fastrand::Rng;
 
 use super::session::{Database, Session, Style, decode};
 use super::{change, keys};
-use crate::client::{Statement, Stream, Transport};
-use crate::model::{self, Change};
-use crate::record::{Ack, Failure, Link, Op, Source, Told, What};
+use crate::client::{Stream, Transport};
+use crate::model::{self, Change, Op};
+use crate::record::{Ack, Failure, Link, Source, Told, What};
 use crate::sleep_ms;
+use crate::statement::Statement;
 
 /// Starts a few at once, so that they overlap even on a quiet database.
 pub(super) async fn transact(session: &Session, database: &Database, mut rng: Rng) {

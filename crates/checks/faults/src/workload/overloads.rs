@@ -1,16 +1,18 @@
 //! Asks a database for more CPU than its compute has. Every write is recorded, so the check finds any that was refused
 //! and committed all the same.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use futures::future::join_all;
 
 use super::{Database, Session, Style, keys};
-use crate::client::{Statement, Stream, Transport};
+use crate::client::{Stream, Transport};
 use crate::model::Change;
 use crate::record::Source;
+use crate::statement::Statement;
 use crate::{PATIENCE, sleep_ms};
 
 const CLIENTS: u32 = 128;

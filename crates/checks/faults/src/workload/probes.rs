@@ -8,11 +8,12 @@ use serde_json::Value;
 
 use super::session::decode;
 use super::{Database, Session, keys};
-use crate::client::{Statement, Stream, Transport, malformed};
-use crate::model::{self, ANOTHER_LIFE, Change, KEYS};
+use crate::client::{Stream, Transport, malformed};
+use crate::model::{self, ANOTHER_LIFE, Change, KEYS, Op};
 use crate::record::Source::{self, Primary};
-use crate::record::{Ack, Failure, Micros, Op, Seen, Status, What};
+use crate::record::{Ack, Failure, Micros, Seen, Status, What};
 use crate::sleep_ms;
+use crate::statement::Statement;
 
 impl Session {
     /// Reads every cell at the end of a long cursor, which stands still until `stall` is over.

@@ -10,10 +10,11 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 
 use super::{Session, Workload};
-use crate::check::Promise;
-use crate::client::{Statement, Stream, Transport};
+use crate::client::{Stream, Transport};
+use crate::promise::Promise;
 use crate::record::Source;
 use crate::sleep_ms;
+use crate::statement::Statement;
 
 /// Before it, copies run their own triggers, and rowids may commit out of order.
 const VERSION_MIN: u64 = 9;

@@ -5,8 +5,10 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::Session;
-use crate::client::{Statement, Stream, Transport};
-use crate::record::{Failure, Life, Source, What};
+use crate::client::{Stream, Transport};
+use crate::model::Life;
+use crate::record::{Failure, Source, What};
+use crate::statement::Statement;
 use crate::{patiently, sleep_ms};
 
 const DATABASES: usize = 3;

@@ -4,7 +4,8 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,11 +13,12 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OwnedRwLockWriteGuard;
 
 use super::overloads;
-use crate::check::Promise;
-use crate::client::{Answer, Client, Dialect, Statement, Stream, Transport, malformed};
-use crate::model::{self, ANOTHER_LIFE, Change, KEYS};
-use crate::record::{Ack, Failure, Life, Link, Micros, Recorder, Seen, Source, What};
-use crate::{library, sleep_ms};
+use crate::client::{Answer, Client, Dialect, Stream, Transport, malformed};
+use crate::model::{self, ANOTHER_LIFE, Change, KEYS, Life};
+use crate::promise::Promise;
+use crate::record::{Ack, Failure, Link, Micros, Recorder, Seen, Source, What};
+use crate::statement::Statement;
+use crate::{library, patiently, sleep_ms};
 
 /// One life of a database, and what its clients know of it.
 pub struct Database {
@@ -411,4 +413,10 @@ pub(super) fn query_path(path: &Path, position: u64, statement: Statement) -> an
 
 pub(super) fn decode<T: DeserializeOwned>(json: &str) -> Result<T, Failure> {
     serde_json::from_str(json).map_err(|error| malformed(format!("{error}: {json}")))
+}
+
+pub async fn commit(session: &Session, database: &Database, count: usize) {
+    for _ in 0..count {
+        patiently(|| async { session.touch(database).await.ok() }).await.expect("the database commits");
+    }
 }

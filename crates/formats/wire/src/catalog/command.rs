@@ -8,7 +8,7 @@ use tidewell_core::{
 use super::arguments::{Loss, LostStream, Premises, Switch};
 use crate::audit::{AuditEntry, CallKind};
 use crate::budget::{Sent, Terms};
-use crate::row::{Owner, Pin, Replica, Row, Settings, Usage};
+use crate::row::{OwedMark, Owner, Pin, Replica, Row, Settings, Usage};
 use crate::team::Quota;
 
 /// Beyond so many, [`Command::NoteKeysOff`] would drop a row's oldest token, so a compute sends none.
@@ -328,7 +328,7 @@ pub enum Command {
     OweMarks {
         database: DatabaseId,
         version: u64,
-        marks: Vec<crate::sync::OwedMark>,
+        marks: Vec<OwedMark>,
     },
     /// Superseded if the row has another history.
     ChangeStops {

@@ -1,6 +1,7 @@
 //! The quorums of a row's open segment: any two members, which must include its anchors.
 
 use super::{Member, Row};
+use crate::awaited::{Awaited, Presence};
 
 impl Row {
     fn members(&self) -> impl Iterator<Item = &Member> {
@@ -28,5 +29,19 @@ impl Row {
         let open = self.open_segment().map(|open| open.id);
         let mut marks = self.extras.given_up.iter().chain(&self.extras.also_given_up);
         marks.any(|(segment, node)| Some(*segment) == open && *node == member.node)
+    }
+}
+
+impl Awaited {
+    /// For the row's open segment. An anchor counts only where `may_go_by_anchor`, as it does from the cluster's version 9.
+    pub fn of_members(
+        row: &Row,
+        may_go_by_anchor: bool,
+        presence: impl Fn(&Member) -> Presence,
+    ) -> Option<Self> {
+        let members = row.open_segment()?.members.each_ref().map(|member| (&member.node, presence(member)));
+        let can_give_up = members.iter().filter(|(_, it)| *it == Presence::Sound).count() >= 2
+            || may_go_by_anchor && row.anchors().any(|anchor| presence(anchor) == Presence::Sound);
+        Self::among(members, can_give_up)
     }
 }

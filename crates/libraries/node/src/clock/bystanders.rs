@@ -6,11 +6,11 @@
 use std::collections::HashMap;
 
 /// Two clocks agree if they are this close. It allows for a message's way.
-pub(super) const AGREEMENT_MS: u64 = 2000;
+pub(crate) const AGREEMENT_MS: u64 = 2000;
 
 /// Each is kept as its lead over the steady clock, so that a step of the member's own clock loses their backing at once.
 #[derive(Default)]
-pub(super) struct Bystanders {
+pub(crate) struct Bystanders {
     pub machines: HashMap<String, i64>,
 }
 

@@ -10,14 +10,13 @@ mod tests;
 mod watch;
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tidewell_core::NodeName;
 use tidewell_net::{Link, Network, Router, Traffic};
@@ -28,8 +27,7 @@ use tidewell_wire::links::{BadLinks, Condition, Echo, Far, ProbeStore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::watch::{Action, Activity, Pong, Testimony, Watch, Way};
-use crate::metrics::{Family, Gauge, Metrics};
-use crate::{Catalog, Node, probe_key};
+use crate::{Catalog, Node};
 
 /// How many others of a doubted node's role are tried. It is more than the leader needs to blame this node.
 const COMPARED: usize = 8;
@@ -38,28 +36,6 @@ const BACKED_UP_BYTES: usize = 64 << 10;
 const LARGE_PING_BYTES: usize = 10_000;
 const STORE_PROBE_TIME: Duration = Duration::from_millis(500);
 const WITNESS_TIME: Duration = Duration::from_secs(1);
-
-pub(crate) struct Links {
-    pub bad: Mutex<BadLinks>,
-    pub stall: Mutex<Duration>,
-    /// Besides the node's main one.
-    networks: Mutex<Vec<Network>>,
-    store: OnceLock<Client>,
-    gauge: Family<[(&'static str, String); 2], Gauge>,
-}
-
-impl Links {
-    pub fn new(metrics: &Metrics) -> Self {
-        let help = "1 for each link from this node that is slow or cut, or recently was";
-        let (bad, stall, networks, store) = Default::default();
-        Self { bad, stall, networks, store, gauge: metrics.register("bad_link", help, Family::default()) }
-    }
-
-    async fn store_answers(&self, patience: Duration) -> bool {
-        let Some(store) = self.store.get() else { return false };
-        store.probe(&probe_key(0), patience).await
-    }
-}
 
 impl Node {
     /// Has the links of a further network watched too.

@@ -8,9 +8,9 @@ use tidewell_core::{Format, Timestamp};
 use tidewell_wire::audit::{AuditEntry, CallId, CallKind, ReadAudit};
 
 use super::{AUDIT_QUEUE_LENGTH, CLUSTER, Extent, KEPT_MS, StoredEntry, forget};
-use crate::op::{Verdict, require};
-use crate::read::PAGE_MAX;
+use crate::records::PAGE_MAX;
 use crate::table::{collect, collect_from, decode, has_any, keys_between, load};
+use crate::verdict::{Verdict, require};
 use crate::{Table, TableMut, keys};
 
 const PIECE_LENGTH: usize = 1000;

@@ -10,7 +10,8 @@ use tidewell_wire::row::Row;
 
 use super::{adopt, recovered_name};
 use crate::entry::Grave;
-use crate::op::{Machine, Verdict, require};
+use crate::machine::Machine;
+use crate::verdict::{Verdict, require};
 use crate::{TableMut, apply, ledger, names, read};
 
 /// Whether a command holds something that neither the store nor the log nodes can tell a rebuild.

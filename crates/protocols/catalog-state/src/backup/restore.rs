@@ -7,12 +7,13 @@ use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::rebuild::{LEAP, lineage, next_lineage};
 use tidewell_wire::row::{Owner, Pin, PinPurpose, Process, Row};
 
+use super::Chain;
 use super::chain::first_open_term;
-use super::{Chain, ids};
 use crate::entry::Grave;
-use crate::ledger::StoredTeam;
-use crate::op::{Machine, Verdict, require};
+use crate::machine::Machine;
+use crate::records::{StoredTeam, ids};
 use crate::table::{collect, decode};
+use crate::verdict::{Verdict, require};
 use crate::{Entry, Table, TableMut, apply, keys, ledger, loans, names, read, siblings};
 
 /// How far a rebuild can vouch that a database has all its commits.
@@ -54,7 +55,7 @@ pub struct Recovered {
 
 /// Whether these were created is for their objects to show, which must not be deleted meanwhile.
 pub fn drop_intentions(table: &mut impl TableMut, now: Timestamp) {
-    for id in super::ids_where(table, Entry::is_intended) {
+    for id in crate::records::ids_where(table, Entry::is_intended) {
         let entry = read::entry(table, id);
         let mut machine = Machine::new(table, now);
         machine.unpin_ancestors(id);

@@ -4,7 +4,7 @@ use tidewell_core::{DatabaseId, Timestamp};
 
 use super::restore::regained_name;
 use crate::entry::Grave;
-use crate::op::Machine;
+use crate::machine::Machine;
 use crate::{TableMut, keys};
 
 /// Has a database that is in the trash stay there for its whole window from `now`, and for `least_ms` at least.

@@ -12,6 +12,7 @@ mod chores;
 mod housing;
 mod liveness;
 mod placer;
+mod versions;
 
 pub use awaited::{awaited, giving_up};
 pub use balancer::{Balancer, Move, Workers};

@@ -190,7 +190,6 @@ impl Placer {
             let servers = row.page_server.iter().chain(coming).chain(entry.page_servers());
             let apart_from = zone_to_leave(fleet, row, servers);
             let wish = Wish { near: near(), apart_from, avoid: &taken, ..wish };
-
             // A home stays where it is, so the compute follows it.
             let is_near = |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
             let last = entry.last_compute.as_ref().filter(is_near);

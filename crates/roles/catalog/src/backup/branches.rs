@@ -14,7 +14,7 @@ use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Candidate, Packs};
 use tidewell_wire::row::{Pin, Row};
 
-use super::insist;
+use crate::retry::insist;
 
 const PLACINGS_IN_FLIGHT: usize = 64;
 /// How many branches' loans are in memory at once.

@@ -19,8 +19,8 @@ use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::undone::Decisions;
 use crate::member::Member;
+use crate::saved::Decisions;
 
 const PING_TIME: Duration = Duration::from_secs(2);
 /// A log node reads all its records, so one that takes longer is given twice as long the next time.

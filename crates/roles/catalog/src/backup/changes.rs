@@ -5,7 +5,8 @@
 //! and one slow or failed request delays nobody. A base is written beside the pieces.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -20,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use super::undone::decisions_at;
 use super::{batches, put_log, save_base};
 use crate::member::Member;
-use crate::raft::succession::store::minding;
+use crate::store_watch::minding;
 
 const EVERY: Duration = Duration::from_secs(1);
 const WANTED_EVERY: Duration = Duration::from_millis(50);

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{RETRY_PAUSE, insist};
+use crate::retry::{RETRY_PAUSE, insist};
 
 /// As many as one request gives.
 const PAGE_KEYS: usize = 1000;

@@ -16,8 +16,8 @@
 mod branches;
 pub mod census;
 mod changes;
+mod heir;
 mod listing;
-pub mod marker;
 mod names;
 pub mod reach;
 mod read;
@@ -28,8 +28,6 @@ mod saved;
 mod undone;
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -38,16 +36,16 @@ use serde::{Deserialize, Serialize};
 use tidewell_catalog_state::backup::Musts;
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_core::{Format, Timestamp};
-use tokio::time::sleep;
+use tidewell_wire::fleet::NodeState;
 
-pub use self::saved::{Saved, catch_up, progress, witness, witnesses};
+use crate::backup_keys::{FOLDER, part_key, place, stem};
 use crate::disk::Pairs;
-use crate::leader::Leader;
+use crate::entries::{Batch, Entry};
 use crate::member::Member;
-use crate::raft::{Batch, Entry};
+use crate::retry::insist;
 
-const FOLDER: &str = "catalog/backup/";
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+pub use self::saved::{catch_up, progress};
+
 const PUTS_IN_FLIGHT: usize = 16;
 /// A new leader has the decisions in so many of the last entries noted again.
 const NOTED_AGAIN: u64 = 256;
@@ -87,30 +85,6 @@ impl Format for Stored {
     const VERSION: u16 = 1;
 }
 
-fn stem(era: u64, index: u64) -> String {
-    format!("{FOLDER}{era:06}-{index:016}")
-}
-
-fn part_key(stem: &str, part: u64) -> String {
-    format!("{stem}-base-{part:06}")
-}
-
-/// Repeats a request until it succeeds.
-pub async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(
-    what: &str,
-    request: impl Fn() -> F,
-) -> T {
-    let mut pause = Duration::from_millis(20);
-    loop {
-        match request().await {
-            Ok(answer) => return answer,
-            Err(error) if pause >= RETRY_PAUSE => tracing::warn!(%error, "can't {what}"),
-            Err(_) => pause *= 2,
-        }
-        sleep(pause).await;
-    }
-}
-
 /// For work that passes over the whole table between two waits. Raft's heartbeats must not queue behind it.
 async fn apart<T>(work: impl Future<Output = T>) -> T {
     let mut work = std::pin::pin!(work);
@@ -129,8 +103,7 @@ pub async fn found(member: &Member) -> anyhow::Result<()> {
 }
 
 /// Backs up each change, for as long as this member leads. Ends only if its own disk fails.
-pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
-    let member = &*leader.member;
+pub async fn keep(member: &Member, witnesses: impl Fn() -> Vec<NodeState>) -> anyhow::Result<()> {
     let backup = member.state.read(tidewell_catalog_state::read::backup).expect("the catalog is founded");
     member.saved.through.send_replace(0);
     let through = backup.through.unwrap_or(0);
@@ -140,7 +113,7 @@ pub async fn keep(leader: &Leader) -> anyhow::Result<()> {
     member.saved.stored.send_replace((through, member.state.read(Musts::of)));
     tokio::select! {
         failed = changes::store(member, backup) => failed,
-        never = saved::note(leader) => never,
+        never = saved::note(member, witnesses) => never,
     }
 }
 
@@ -206,7 +179,7 @@ async fn save_base(member: &Member, old: Backup) -> anyhow::Result<Backup> {
     let stem = stem(old.era, through.unwrap_or(0));
     if old.through.is_some() {
         let mut older = member.store.list(FOLDER).await?;
-        older.retain(|key| *key < stem && read::place(key).is_some_and(|place| place.era == old.era));
+        older.retain(|key| *key < stem && place(key).is_some_and(|place| place.era == old.era));
         member.store.delete(older).await?;
     }
     Ok(Backup { era: old.era, through, base_bytes, log_bytes: 0, log_objects: 0 })

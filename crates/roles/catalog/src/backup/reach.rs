@@ -1,31 +1,17 @@
 //! How far the backup reaches, compared with a member's own log.
 
-use futures::TryStreamExt;
 use openraft::{EntryPayload, RaftLogReader};
 use tidewell_catalog_state::{Op, read};
-use tidewell_store_client::{Client, Result};
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::version::Misfit;
 use tokio::time::sleep;
 
-use super::read::{newest_base, reach_of, restore};
-use super::{FOLDER, RETRY_PAUSE, apart, batches, insist, put_base, put_log, save_base, stem};
+use super::read::{newest_base, restore};
+use super::{apart, batches, put_base, put_log, save_base};
+use crate::backup_keys::{FOLDER, reach_of};
 use crate::disk::Scratch;
 use crate::member::Member;
-
-/// The points that the backup has reached, from this one on, in order. An unfinished base reaches nothing.
-pub async fn reached_from(store: &Client, Progress { era, index }: Progress) -> Result<Vec<Progress>> {
-    let keys = store.listing(FOLDER, Some(stem(era, index)));
-    keys.try_filter_map(|key| std::future::ready(Ok(reach_of(&key)))).try_collect().await
-}
-
-/// Whether the store can be the one that took the backup up to here. A later era doesn't show that, since a drill on a
-/// copy makes one too. But the backup that a rebuild started from may have been removed.
-pub async fn has_taken(store: &Client, through: Progress) -> Result<bool> {
-    let Some(next) = reached_from(store, through).await?.into_iter().next() else { return Ok(false) };
-    let era = Progress { index: 0, ..through };
-    Ok(next.era == through.era || reached_from(store, era).await?.first() == Some(&next))
-}
+use crate::retry::{RETRY_PAUSE, insist};
 
 /// How far the leader's table has come.
 pub async fn decided(member: &Member, era: u64) -> anyhow::Result<Progress> {

@@ -12,9 +12,11 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::fleet::Progress;
 use tidewell_wire::version::{Misfit, Version};
 
-use super::{FOLDER, Piece, Stored, insist, part_key};
+use super::{Piece, Stored};
+use crate::backup_keys::{FOLDER, part_key, place, reach_of};
 use crate::disk::{Block, Scratch};
-use crate::raft::Batch;
+use crate::entries::Batch;
+use crate::retry::insist;
 
 const REQUESTS_IN_FLIGHT: usize = 64;
 /// Bytes may be damaged on their way, so only this many bad copies show that the object is.
@@ -46,17 +48,6 @@ pub struct Trace {
     pub uploaded: Position,
     /// How far the log nodes say that they have trimmed it, which they do only under a recorded head.
     pub trimmed: Position,
-}
-
-/// The era and the index in a key of the backup.
-pub fn place(key: &str) -> Option<Progress> {
-    let mut fields = key.strip_prefix(FOLDER)?.split('-').map(|field| field.parse().ok());
-    Some(Progress { era: fields.next()??, index: fields.next()?? })
-}
-
-/// The same, unless the key is a part of a base, which may never have been finished.
-pub fn reach_of(key: &str) -> Option<Progress> {
-    place(key).filter(|_| !key.contains("-base-"))
 }
 
 pub fn newest_base(keys: &[String]) -> Option<&str> {
@@ -241,7 +232,7 @@ mod tests {
     use tidewell_wire::version::ClusterVersion;
 
     use super::*;
-    use crate::backup::stem;
+    use crate::backup_keys::stem;
 
     const SHOP: DatabaseId = DatabaseId(1);
 

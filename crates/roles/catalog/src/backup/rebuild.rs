@@ -8,8 +8,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::{self, FuturesUnordered};
 use tidewell_catalog_state::backup::{
     Doubt, Holdings, Occasion, Recovered, adopt, bring_back, doubt, drop_intentions, hold, ids,
     is_about_a_team, pin_settled, recovered_name, renew_window, replay, revive, revoke_all, stop_migrations,
@@ -24,18 +24,20 @@ use tidewell_wire::notes::Mark;
 use tidewell_wire::rebuild::{OldTokens, RebuildReport, SALT_MAX};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
-
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::branches::{pin_again, pin_packs};
 use super::census::{self, Census};
 use super::listing::{Listing, Objects, first_keys};
 use super::names::{give_back_names, make_way_for_creations};
-use super::read::{Restored, Trace, place, restore};
+use super::read::{Restored, Trace, restore};
 use super::salvage::{Salvage, Subject, has_unknown_head, salvage, unknown_head};
-use super::{RETRY_PAUSE, insist, marker, report, undone};
+use super::{report, undone};
+use crate::backup_keys::place;
 use crate::disk::Scratch;
+use crate::marker;
 use crate::member::Member;
+use crate::retry::{RETRY_PAUSE, insist};
 
 const DATABASES_IN_FLIGHT: usize = 128;
 const LOAD_PAIRS: usize = 2048;
@@ -53,7 +55,7 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
     tracing::info!("the rebuild reads the backup");
     let Restored { changed, reached, has_gap, late, traces, findings } =
         restore(&member.store, keys, &mut table, member.node.versions().newest).await?;
-    crate::identity::claim_store(member, &table).await;
+    super::heir::claim_store(member, &table).await;
     let now = changed.unwrap_or_else(Timestamp::now);
     drop_intentions(&mut table, now);
     unspend_the_present(&mut table, Timestamp::now());

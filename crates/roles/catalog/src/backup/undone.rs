@@ -3,7 +3,7 @@
 //! A note has no name or setting, so nothing is done again here. But a deleted database's tokens must not wait for
 //! an operator's choice, which is one for all tokens.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::repeat;
 use std::ops::RangeInclusive;
 
@@ -15,9 +15,7 @@ use tidewell_wire::notes::Decision;
 use tidewell_wire::row::Row;
 
 use crate::member::Member;
-
-/// Where the latest of each kind is in the backup.
-pub type Decisions = BTreeMap<(DatabaseId, Decision), Progress>;
+use crate::saved::Decisions;
 
 pub fn decisions_at(member: &Member, era: u64, indexes: RangeInclusive<u64>) -> Decisions {
     let verdicts = member.state.verdicts().at(indexes).into_iter();

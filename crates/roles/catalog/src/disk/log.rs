@@ -20,8 +20,8 @@ use tokio::sync::{Notify, oneshot};
 
 use super::OrIo;
 use super::log_file::{LogFile, Write};
-use crate::raft::succession::{Recent, Span};
-use crate::raft::{Entry, LogId, Types, Vote};
+use crate::entries::{Entry, LogId, Types, Vote};
+use crate::timings::{Recent, Span};
 
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_core::Format;
 
-use crate::raft::{LogId, Vote};
+use crate::entries::{LogId, Vote};
 
 const ZEROS_AHEAD: usize = 256 << 10;
 

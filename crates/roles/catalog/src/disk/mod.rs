@@ -18,28 +18,20 @@ mod verdicts;
 
 use std::io;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use redb::Database;
+use tidewell_catalog_state::Backup;
 
 pub use blocks::Block;
 pub use log::LogStore;
-use openraft::async_runtime::WatchReceiver;
-use redb::Database;
 pub use scratch::Scratch;
 pub use snapshot::{Image, Pairs, Transfer};
 pub use state::{State, Watcher};
 pub use table::Layers;
-use tidewell_catalog_state::{Backup, read};
 
-use crate::member::Member;
-
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// The longer changes gather, the more of them share a block, or undo each other.
-const FLUSH_EVERY: Duration = Duration::from_secs(10);
-/// The log keeps one to two stretches this long, so that a member that was briefly away needs no snapshot.
-const LOG_STRETCH_BYTES: u64 = 4 << 20;
-const STRETCHES_IF_RUSHED: u64 = 4;
 /// It also keeps up to this much for a backup that lags. One that has lost its entries saves nothing until it has a new base.
-const LOG_HELD_BYTES_MAX: u64 = 128 << 20;
+pub(crate) const LOG_HELD_BYTES_MAX: u64 = 128 << 20;
 /// A member applies so much in about half a second.
 const UNAPPLIED_BYTES_MAX: u64 = 2 << 20;
 
@@ -78,7 +70,12 @@ impl<T, E: std::error::Error + Send + Sync + 'static> OrIo<T> for Result<T, E> {
 
 /// Where to cut the log, if not to hold it for the backup. A cut rewrites all that stays while commands wait, so a long log
 /// is cut once and not at every stretch.
-fn cut_at(log: &LogStore, backup: Option<Backup>, wanted: u64, held_bytes_max: u64) -> Option<u64> {
+pub(crate) fn cut_at(
+    log: &LogStore,
+    backup: Option<Backup>,
+    wanted: u64,
+    held_bytes_max: u64,
+) -> Option<u64> {
     let saved = backup.map_or(wanted, |backup| backup.through.unwrap_or(0));
     let keeps_up = || log.index_after_bytes(saved + 1, held_bytes_max / 2).is_none();
     if saved >= wanted {
@@ -89,7 +86,7 @@ fn cut_at(log: &LogStore, backup: Option<Backup>, wanted: u64, held_bytes_max: u
 
 /// For so long a leader keeps its log for a member that is behind. A large table's snapshot takes longer to send than a
 /// busy log's stretch lasts, so one would follow another.
-fn is_cheaper_than_a_snapshot(log: &LogStore, backup: Option<Backup>) -> bool {
+pub(crate) fn is_cheaper_than_a_snapshot(log: &LogStore, backup: Option<Backup>) -> bool {
     backup.is_some_and(|backup| log.index_after_bytes(0, backup.base_bytes.min(LOG_HELD_BYTES_MAX)).is_none())
 }
 
@@ -101,50 +98,5 @@ pub async fn nearly_applied(log: &LogStore, state: &State, committed: u64) {
         .is_some_and(|it| it <= committed)
     {
         tokio::time::sleep(Duration::from_millis(5)).await;
-    }
-}
-
-/// Flushes the state and cuts the log, until the disk fails.
-pub async fn keep(member: &Member) -> anyhow::Result<()> {
-    let applied = || member.raft.data_metrics().borrow_watched().last_applied.map(|applied| applied.index);
-    let (mut stretch_index, mut stretch_bytes) = (applied(), 0);
-    let mut flushed_at = Instant::now();
-    loop {
-        let is_wanted =
-            tokio::time::timeout(LOOK_EVERY, member.state.0.flush_wanted.notified()).await.is_ok();
-        if is_wanted || flushed_at.elapsed() >= FLUSH_EVERY {
-            member.state.flush().await?;
-            flushed_at = Instant::now();
-        }
-        let purged = member.raft.data_metrics().borrow_watched().purged;
-        purged.inspect(|last| member.state.verdicts().forget_through(last.index));
-        let totals = member.state.read(read::totals);
-        member.metrics.databases.set(totals.databases as i64);
-        member.metrics.awake.set(totals.awake as i64);
-        member
-            .metrics
-            .rebuild_holds
-            .set(member.state.read(tidewell_catalog_state::backup::hold::is_in_force).into());
-
-        // A cut needs a flush.
-        let stretches = if member.state.is_rushed() { STRETCHES_IF_RUSHED } else { 1 };
-        if member.log.written_bytes() - stretch_bytes >= stretches * LOG_STRETCH_BYTES {
-            let snapshot =
-                member.raft.data_metrics().borrow_watched().snapshot.map(|snapshot| snapshot.index);
-            if snapshot < stretch_index {
-                member.raft.trigger().snapshot().await?;
-                continue;
-            }
-            let (log, backup) = (&member.log, member.state.read(read::backup));
-            let matched = member.raft.data_metrics().borrow_watched().replication.clone().unwrap_or_default();
-            let slowest = matched.values().map(|last| last.map_or(0, |last| last.index)).min();
-            let is_held =
-                |wanted| slowest.is_some_and(|it| it < wanted) && is_cheaper_than_a_snapshot(log, backup);
-            let cut = |wanted| cut_at(log, backup, wanted, LOG_HELD_BYTES_MAX);
-            if let Some(index) = stretch_index.filter(|wanted| !is_held(*wanted)).and_then(cut) {
-                member.raft.trigger().purge_log(index).await?;
-            }
-            (stretch_index, stretch_bytes) = (applied(), member.log.written_bytes());
-        }
     }
 }

@@ -30,7 +30,7 @@ use super::revoked::Revoked;
 use super::table::{Changes, Draft, FileTable, Layers};
 use super::verdicts::{EntrysVerdicts, VERDICTS, Verdicts};
 use super::{Image, OrIo, Transfer, cause};
-use crate::raft::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
+use crate::entries::{Batch, Entry, LogId, Membership, SnapshotMeta, Types};
 
 pub(super) type KeyValues<'a> = TableDefinition<'a, &'static [u8], &'static [u8]>;
 pub(super) const STATE: KeyValues = TableDefinition::new("state");
@@ -152,6 +152,10 @@ impl State {
 
     pub fn applied_id(&self) -> Option<LogId> {
         self.0.current.read().applied.last_log_id
+    }
+
+    pub async fn until_flush_is_wanted(&self) {
+        self.0.flush_wanted.notified().await
     }
 
     pub fn is_rushed(&self) -> bool {

@@ -1,10 +1,9 @@
 use std::ops::ControlFlow;
 
 use futures::FutureExt;
-use openraft::RaftLogReader;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
-use openraft::{EntryPayload, StorageError};
+use openraft::{EntryPayload, RaftLogReader, StorageError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -15,7 +14,7 @@ use tidewell_wire::row::Row;
 
 use super::state::STATE;
 use super::{Block, LogStore, State, Transfer, blocks};
-use crate::raft::{Batch, Entry, Types};
+use crate::entries::{Batch, Entry, Types};
 
 const CACHE_BYTES: usize = 1 << 20;
 
@@ -120,7 +119,7 @@ async fn the_log_survives_a_restart_drops_a_torn_end_and_refuses_damage() {
     let id = |term, index| openraft::testing::log_id::<Types>(term, 1, index);
     let blank = |term, index| [Entry { log_id: id(term, index), payload: EntryPayload::Blank }];
     let mut log = LogStore::open(folder.path()).unwrap();
-    let vote = crate::raft::Vote::new(2, 1);
+    let vote = crate::entries::Vote::new(2, 1);
     log.save_vote(&vote).await.unwrap();
     log.blocking_append((0..6).flat_map(|index| blank(1, index))).await.unwrap();
     log.purge(id(1, 1)).await.unwrap();

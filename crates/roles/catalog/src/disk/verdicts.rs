@@ -66,7 +66,7 @@ impl Verdicts {
         }
     }
 
-    pub(super) fn forget_through(&self, index: u64) {
+    pub(crate) fn forget_through(&self, index: u64) {
         let mut all = self.0.lock();
         *all = all.split_off(&(index + 1));
     }

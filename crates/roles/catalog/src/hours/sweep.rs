@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tidewell_catalog_state::Op;
 use tidewell_catalog_state::hours::{database_after, is_erased};
-use tidewell_catalog_state::{Op, read};
 use tidewell_core::DatabaseId;
 use tidewell_wire::hours::{DATABASES_FOLDER, database_of};
 use tokio::time::sleep;

@@ -16,7 +16,8 @@ use tidewell_core::DiskId;
 use tidewell_store_client::Client;
 use tokio::time::sleep;
 
-use crate::backup::{insist, marker};
+use crate::marker;
+use crate::retry::insist;
 
 pub const FOLDER: &str = "catalog/claim/";
 /// Two that find each other both step back, and try again at random times.

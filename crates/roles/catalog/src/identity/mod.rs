@@ -1,23 +1,22 @@
 //! Ties the catalog to its store and its nodes, and makes it fit to serve.
 //!
-//! `store` checks that a member's store is the cluster's. `callers` answers nodes' greetings, and keeps a rebuild off
-//! the store of a cluster that may be alive. `moved` keeps copies of its disks off its nodes and its bucket.
+//! `store` checks that a member's store is the cluster's. `moved` keeps copies of its disks off
+//! its nodes and its bucket.
 //! `claim` keeps two new clusters off one bucket.
 
-mod callers;
 mod claim;
 mod moved;
 mod store;
 
-pub use callers::{Callers, claim_store};
 pub use moved::refuse_if_copied;
 pub use store::{check_store, find_probe, has_passed, may_found};
 use tidewell_catalog_state::{Op, read};
 
-use crate::backup::{self, insist, marker, reach};
+use crate::backup::{self, reach};
 use crate::member::Member;
-use crate::raft::fence;
-use crate::raft::succession::store::minding;
+use crate::retry::insist;
+use crate::store_watch::minding;
+use crate::{fence, marker};
 
 /// What a leader does before it answers anything: it founds or rebuilds the catalog if need be, and gives it an id.
 /// A later leader can carry on from any point. Gives the era.

@@ -13,11 +13,11 @@ use tidewell_node::refuse;
 use tidewell_wire::fleet::{NodeInfo, Progress, Role};
 use tokio::time::{Instant, sleep};
 
-use crate::backup::insist;
-use crate::backup::reach::reached_from;
+use crate::backup_keys::reached_from;
 use crate::member::Member;
 use crate::probe::dial;
 use crate::raft::gate::Gate;
+use crate::retry::insist;
 
 /// A node that has this member on its list calls well within this long.
 const CALLING_TIME: Duration = Duration::from_secs(10);

@@ -25,13 +25,15 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use super::claim;
-use crate::Options;
-use crate::backup::reach::has_taken;
-use crate::backup::{insist, marker};
-use crate::member::{Member, Slot};
+use crate::backup_keys::has_taken;
+use crate::entries::Seat;
+use crate::marker;
+use crate::member::Member;
+use crate::options::Options;
 use crate::raft::gate::Gate;
-use crate::raft::succession::store::minding;
-use crate::raft::{Seat, history};
+use crate::raft::history;
+use crate::retry::insist;
+use crate::store_watch::minding;
 
 /// How long an answer waits for this member's own check.
 const OWN_CHECK_TIME: Duration = Duration::from_secs(1);
@@ -81,7 +83,11 @@ pub async fn find_probe(member: &Member, probe: u128) -> Answer<bool> {
 }
 
 /// Starts this member's check, and adds its part in the others' to the router.
-pub fn check_store(router: Router, gate: &Arc<Gate>, slot: &Slot) -> Router {
+pub fn check_store(
+    router: Router,
+    gate: &Arc<Gate>,
+    serves: impl Fn() -> bool + Clone + Send + Sync + 'static,
+) -> Router {
     let matches_disk = Arc::new(SetOnce::new());
     let (own, matched) = (gate.clone(), matches_disk.clone());
     tokio::spawn(async move {
@@ -101,12 +107,12 @@ pub fn check_store(router: Router, gate: &Arc<Gate>, slot: &Slot) -> Router {
     let (name, guard) = (gate.node.args.store.to_string(), gate.node.store_guard().clone());
     let router =
         router.call(move |NameStore| ready(name.clone())).call(move |HasPassed| ready(guard.is_lifted()));
-    let (store, gate, slot) = (gate.store.clone(), gate.clone(), slot.clone());
+    let (store, gate) = (gate.store.clone(), gate.clone());
     let router = router.call(move |CheckProbe(probe)| {
-        let (gate, slot) = (gate.clone(), slot.clone());
+        let (gate, serves) = (gate.clone(), serves.clone());
         async move {
             gate.node.store_guard().is_lifted().then_some(())?;
-            holds(&gate.store, probe).await.filter(|is_found| *is_found || slot.leader().is_ok())
+            holds(&gate.store, probe).await.filter(|is_found| *is_found || serves())
         }
     });
     router.call(move |SeeProbe(probe)| {

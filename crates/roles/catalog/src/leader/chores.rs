@@ -11,9 +11,10 @@ use tidewell_catalog_state::leader::{
 use tidewell_catalog_state::{Entry, Op, read};
 use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::Call;
+use tidewell_wire::balance::HandOn;
 use tidewell_wire::catalog::{Answer, Applied, Command, PlaceBranch};
 use tidewell_wire::compute::{ComputeError, Recover, Suspend, Target};
-use tidewell_wire::fleet::{HandOn, Role, roll_over_spread};
+use tidewell_wire::fleet::{Role, roll_over_spread};
 use tidewell_wire::log::CopySegment;
 use tidewell_wire::names::Naming;
 use tidewell_wire::page::Flush;

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::health::Told;
 use super::reviews::Scan;
 use super::{Desk, Leader};
+use crate::membership;
 use crate::raft::members;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -170,9 +171,9 @@ impl Leader {
         let mut short_rounds = HashMap::new();
         loop {
             sleep(TEND_EVERY).await;
-            members::advance(&self.member).await;
+            membership::advance(&self.member).await;
             for absent in self.nodes(Role::Catalog).iter().filter(|it| !it.alive) {
-                members::introduce(&self.member, absent.info.name.as_str());
+                membership::introduce(&self.member, absent.info.name.as_str());
             }
             self.unseat_the_retired().await;
             self.hand_over_if_leaving().await;
@@ -200,7 +201,7 @@ impl Leader {
             let is_new = |caller: &NodeInfo| caller.name == info.name && caller.disk != info.disk;
             let is_judged = self.desk.lock().fleet.peer(&info.name).is_some_and(|peer| peer.judged);
             if is_judged && !self.member.callers.of(None).iter().any(is_new) {
-                members::remove(&self.member.raft, info.name.as_str(), &alive).await.ok();
+                membership::remove(&self.member.raft, info.name.as_str(), &alive).await.ok();
             }
         }
     }

@@ -28,9 +28,11 @@ mod recent;
 mod reviews;
 mod routes;
 mod set_aside;
+pub mod slot;
 mod terms;
 mod unsettled;
 mod upgrade;
+pub mod witnesses;
 mod zones;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -52,8 +54,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::reviews::Scan;
+use self::slot::Slot;
+use crate::entries::Types;
 use crate::member::Member;
-use crate::raft::Types;
 use crate::{backup, identity};
 
 pub struct Leader {
@@ -108,14 +111,14 @@ struct Desk {
 }
 
 /// Leads whenever Raft says so.
-pub async fn take_turns(member: &Arc<Member>) -> anyhow::Result<()> {
+pub async fn take_turns(member: &Arc<Member>, slot: &Slot) -> anyhow::Result<()> {
     loop {
         let Some(term) = leads_in_other_than(member, None).await? else { continue };
         tokio::select! {
             deposed = leads_in_other_than(member, Some(term)) => { deposed?; }
-            ended = lead(member, term) => ended?,
+            ended = lead(member, slot, term) => ended?,
         }
-        if let Some(leader) = member.leader.write().take() {
+        if let Some(leader) = slot.leader.write().take() {
             leader.ended.cancel();
             tracing::info!(term, "no longer leading the catalog");
         }
@@ -141,7 +144,7 @@ async fn leads_in_other_than(member: &Member, known: Option<u64>) -> anyhow::Res
 }
 
 /// Returns if the catalog turns out to be behind, so as to start again with its recovery.
-async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
+async fn lead(member: &Arc<Member>, slot: &Slot, term: u64) -> anyhow::Result<()> {
     while member.barrier.pass().await.is_err() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -197,7 +200,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
             ended: CancellationToken::new(),
         })
     });
-    *member.leader.write() = Some(leader.clone());
+    *slot.leader.write() = Some(leader.clone());
     member.metrics.leading.set(1);
     tracing::info!(term, "leading the catalog");
     leader.spawn(leader.clone().tick());
@@ -215,7 +218,7 @@ async fn lead(member: &Arc<Member>, term: u64) -> anyhow::Result<()> {
     leader.spawn(crate::hours::keep(member.clone()));
     leader.spawn(crate::hours::sweep(member.clone()));
     tokio::select! {
-        failed = backup::keep(&leader) => failed,
+        failed = backup::keep(member, || witnesses::witnesses(&leader)) => failed,
         () = member.behind.until_in(era) => Ok(()),
     }
 }

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Leader;
-use crate::backup::witnesses;
+use crate::leader::witnesses::witnesses;
 
 /// Just under the time after which a sender gives up on one copy of a call.
 const WAIT_MAX: Duration = Duration::from_secs(4);

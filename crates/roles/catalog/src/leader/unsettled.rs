@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
-use crate::raft::fence;
+use crate::fence;
 
 /// Each look has every log node list all its segments.
 const PAUSE: Duration = Duration::from_millis(500);

@@ -9,12 +9,14 @@ use futures::future::{BoxFuture, join_all};
 use tidewell_node::metrics::{Family, Gauge};
 use tokio::time::{sleep, timeout};
 
+use super::counter;
 use super::gate::{ANSWER_TIME, Gate};
 use super::holdings::Holdings;
 use super::peers::{Forget, Told};
 use super::pledges::Pledge;
-use super::{Seat, counter};
-use crate::backup::{insist, marker};
+use crate::entries::Seat;
+use crate::marker;
+use crate::retry::insist;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// Longer than Raft waits for a leader, so that shunning one deposes nobody who would have stayed.

@@ -22,7 +22,8 @@ use tokio::task::spawn_blocking;
 
 use super::gate::Gate;
 use super::peers::Told;
-use super::{Membership, witnesses};
+use super::witnesses;
+use crate::entries::Membership;
 
 /// What a member can say of all that it has ever acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -170,7 +171,7 @@ impl Behind {
 mod tests {
     use super::Memory::{Lost, Unproven, Whole};
     use super::*;
-    use crate::raft::Seat;
+    use crate::entries::Seat;
 
     fn weakest(configs: &[&[u64]], memories: &[Memory]) -> Memory {
         judged(configs, &memories.iter().map(|&memory| (memory, 0)).collect::<Vec<_>>()).memory

@@ -32,11 +32,12 @@ use super::roll::Roll;
 use super::round::Round;
 use super::stall::{Absentees, Stall};
 use super::threads::Threads;
-use super::{LogId, Membership, Raft, Seat, Types, absence, history};
-use crate::Options;
-use crate::backup::marker;
+use super::{Raft, absence, history};
 use crate::disk::{LogStore, State};
-use crate::identity::Callers;
+use crate::entries::{LogId, Membership, Seat, Types};
+use crate::marker;
+use crate::options::Options;
+use crate::raft::callers::Callers;
 
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 const STORE_PATIENCE_MAX: Duration = Duration::from_secs(32);

@@ -12,9 +12,10 @@ use openraft::entry::RaftEntry;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use tidewell_store_client::Client;
 
-use super::{Entry, LogId, Seat, Vote, counter};
-use crate::backup::insist;
+use super::counter;
 use crate::disk::LogStore;
+use crate::entries::{Entry, LogId, Seat, Vote};
+use crate::retry::insist;
 
 const FOLDER: &str = "catalog/history/";
 /// While this folder exists, the files beside it are due to be set aside.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::ClusterId;
 
 use super::behind::{Memory, Recall};
-use super::{LogId, Membership, Seat, Vote, history, members};
+use super::{history, members};
+use crate::entries::{LogId, Membership, Seat, Vote};
 
 /// What a member has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -8,7 +8,8 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::storage::RaftLogStorage;
 
 use super::gate::Gate;
-use super::{LogId, Types, Vote, history};
+use super::history;
+use crate::entries::{LogId, Types, Vote};
 
 /// Far more terms than a silent member can have been through unheard.
 const TERMS: u64 = 1 << 12;

@@ -1,10 +1,10 @@
-//! Raft's types and timing, the traffic between members, and how a member gets in.
+//! Raft's timing, the traffic between members, and how a member gets in.
 
 pub mod absence;
 pub mod behind;
+pub mod callers;
 mod counter;
 pub mod elections;
-pub mod fence;
 pub mod gate;
 pub mod history;
 mod holdings;
@@ -17,48 +17,16 @@ mod round;
 pub mod stall;
 pub mod succession;
 pub mod threads;
-mod witnesses;
+pub mod witnesses;
 
-use std::fmt;
-
+use openraft::SnapshotPolicy;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{SnapshotPolicy, alias};
-use serde::{Deserialize, Serialize};
-use tidewell_catalog_state::Op;
-use tidewell_core::Timestamp;
-use tidewell_wire::catalog::{Applied, CatalogError};
+use tidewell_wire::catalog::CatalogError;
 
 use crate::disk::State;
-
-/// One entry of Raft's log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Batch {
-    pub now: Timestamp,
-    pub ops: Vec<Op>,
-}
-
-impl fmt::Display for Batch {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} ops", self.ops.len())
-    }
-}
-
-/// A member is known by its node's name. Its address may change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
-    pub name: String,
-    pub address: String,
-}
-
-openraft::declare_raft_types!(pub Types: D = Batch, R = Vec<Applied>, Node = Seat);
+use crate::entries::Types;
 
 pub type Raft = openraft::Raft<Types, State>;
-pub type Entry = alias::EntryOf<Types>;
-pub type LogId = alias::LogIdOf<Types>;
-pub type Vote = alias::VoteOf<Types>;
-pub type Membership = alias::StoredMembershipOf<Types>;
-pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-
 fn config() -> openraft::Config {
     openraft::Config {
         cluster_name: "tidewell".into(),
@@ -75,7 +43,7 @@ fn config() -> openraft::Config {
         // `Peer` asks for an entry as soon as the log has it.
         broadcast_submitted_on_append: Some(true),
         install_snapshot_timeout: 600_000,
-        // The log is cut by bytes, in `disk::keep`.
+        // The log is cut by bytes, in `upkeep::keep`.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX / 2,
         // The restart gate relies on these three.

@@ -28,8 +28,8 @@ use super::gate::Gate;
 use super::holdings::Holdings;
 use super::members::{self, Directory};
 use super::pledges::{Pledge, Pledges, unless_shunned};
-use super::{LogId, Seat, SnapshotMeta, Types, Vote};
 use crate::disk::{Image, LogStore, Pairs, Transfer, nearly_applied};
+use crate::entries::{LogId, Seat, SnapshotMeta, Types, Vote};
 
 /// Far above Raft's own deadlines, so that a slow disk slows replication and doesn't stop it.
 const CALL_TIME: Duration = Duration::from_secs(10);

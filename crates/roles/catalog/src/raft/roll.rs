@@ -82,7 +82,7 @@ impl Roll {
     }
 
     /// Spares the time that a question to a missing node would take. The roll call goes on trying that node.
-    pub(super) async fn unless_missing<T>(
+    pub(crate) async fn unless_missing<T>(
         &self,
         name: &str,
         ask: impl Future<Output = Option<T>>,

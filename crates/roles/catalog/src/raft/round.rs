@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 
+use super::absence;
 use super::behind::{Memory, Recall};
 use super::gate::Gate;
 use super::holdings::Holdings;
 use super::peers::Told;
 use super::pledges::Pledge;
 use super::stall::Absentees;
-use super::{LogId, Seat, absence};
+use crate::entries::{LogId, Seat};
 
 #[derive(Default)]
 pub(super) struct Round {

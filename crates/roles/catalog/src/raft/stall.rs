@@ -13,8 +13,9 @@ use tidewell_wire::standstill::{CallRoll, Outlook, Standstill, Unstall, Word, wa
 use tokio::time::timeout;
 
 use super::gate::{ANSWER_TIME, Gate};
-use super::{Seat, roll};
-use crate::member::Slot;
+use super::roll;
+use crate::attendants::Attendants;
+use crate::entries::Seat;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
 /// A rebuild that waits says so more often than this.
@@ -61,11 +62,11 @@ impl Stall {
         self.0.lock().absentees = absentees;
     }
 
-    pub(super) fn note_witnesses(&self, nodes: Vec<NodeInfo>) {
+    pub(crate) fn note_witnesses(&self, nodes: Vec<NodeInfo>) {
         self.note_holders(nodes, true);
     }
 
-    pub(super) fn note_holders(&self, nodes: Vec<NodeInfo>, can_give_up: bool) {
+    pub(crate) fn note_holders(&self, nodes: Vec<NodeInfo>, can_give_up: bool) {
         let causes = &mut *self.0.lock();
         (causes.witnesses, causes.needs_witnesses) = (nodes, !can_give_up);
     }
@@ -158,24 +159,29 @@ impl Gate {
     }
 }
 
-pub fn routes(router: Router, gate: &Arc<Gate>, slot: &Slot) -> Router {
-    let (asked, listed) = ((gate.clone(), slot.clone()), (gate.clone(), slot.attendants.clone()));
-    router.call(move |request| answer(asked.0.clone(), asked.1.clone(), request)).call(move |CallRoll| {
+pub fn routes(
+    router: Router,
+    gate: &Arc<Gate>,
+    attendants: &Attendants,
+    serves: impl Fn() -> bool + Clone + Send + Sync + 'static,
+) -> Router {
+    let (asked, listed) = (gate.clone(), (gate.clone(), attendants.clone()));
+    router.call(move |request| answer(asked.clone(), serves.clone(), request)).call(move |CallRoll| {
         let (gate, attendants) = listed.clone();
         async move { roll::list(&gate, &attendants).await }
     })
 }
 
 /// The asker may not know every member, so the question is passed on once.
-async fn answer(gate: Arc<Gate>, slot: Slot, request: Unstall) -> Outlook {
+async fn answer(gate: Arc<Gate>, serves: impl Fn() -> bool, request: Unstall) -> Outlook {
     match &request.word {
         Some(Word::Lost(name)) => gate.stall.lose(name),
         Some(Word::GiveUp(names)) => names.iter().for_each(|name| gate.roll.give_up(name)),
         None => {}
     }
-    let outlook = match slot.leader() {
-        Ok(_) => Outlook::Serves,
-        Err(_) => gate.standstill().map_or(Outlook::Unknown, Outlook::Waits),
+    let outlook = match serves() {
+        true => Outlook::Serves,
+        false => gate.standstill().map_or(Outlook::Unknown, Outlook::Waits),
     };
     if request.is_relayed || (outlook != Outlook::Unknown && request.word.is_none()) {
         return outlook;

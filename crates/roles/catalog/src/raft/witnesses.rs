@@ -2,7 +2,7 @@
 //!
 //! One that knows of a later command than the members hold shows them to be behind. Each has every change that had to be
 //! backed up before it was acknowledged, so the log nodes' notes suffice while the store is down. A slow store is waited
-//! for. Both hear of other commands only a moment later, so the next leader also raises a [fence](super::fence).
+//! for. Both hear of other commands only a moment later, so the next leader also raises a [fence](crate::fence).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,15 +16,15 @@ use tokio::time::{sleep, timeout};
 
 use super::behind::Verdict;
 use super::gate::Gate;
-use crate::backup::marker;
-use crate::backup::reach::reached_from;
+use crate::backup_keys::reached_from;
+use crate::marker;
 
 const LOG_NODE_TIME: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// The nodes of a role that may be in use, each at its present address, and whether it has called from there. The table
 /// may have forgotten that one has joined, or come back.
-pub(super) fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
+pub fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
     let known: Vec<_> = gate.state.read(read::nodes).into_iter().map(|record| record.state).collect();
     let callers = gate.callers.of(gate.state.read(read::cluster).or(gate.node.cluster()));
     let has_called =
@@ -39,7 +39,7 @@ pub(super) fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
     all.filter(|(info, _)| info.role == role && !is_retired(info)).collect()
 }
 
-pub(super) fn absence(gate: &Gate, node: &NodeInfo) -> Absence {
+pub fn absence(gate: &Gate, node: &NodeInfo) -> Absence {
     if gate.rebuild_without.contains(&node.name) || gate.stall.is_lost(node) {
         Absence::Lost
     } else if gate.roll.is_given_up(node.name.as_str()) {
@@ -50,7 +50,7 @@ pub(super) fn absence(gate: &Gate, node: &NodeInfo) -> Absence {
 }
 
 /// Whether the log nodes that have answered can speak for the rest. Every commit and every note is on two machines.
-pub(super) fn are_enough<'a>(gate: &Gate, silent: impl Iterator<Item = &'a NodeInfo>) -> bool {
+pub fn are_enough<'a>(gate: &Gate, silent: impl Iterator<Item = &'a NodeInfo>) -> bool {
     let mut silent: Vec<_> =
         silent.filter(|node| absence(gate, node) == Absence::Unexplained).cloned().collect();
     silent.sort_by(|one, other| one.name.cmp(&other.name));
@@ -60,7 +60,7 @@ pub(super) fn are_enough<'a>(gate: &Gate, silent: impl Iterator<Item = &'a NodeI
 }
 
 /// Judges a catalog whose weakest majority's logs end at `held`.
-pub(super) async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress) -> Verdict {
+pub async fn ask(gate: &Gate, cluster: Option<ClusterId>, held: Progress) -> Verdict {
     let store = async {
         let next = Progress { index: held.index + 1, ..held };
         let (is_ours, later) =

@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use tidewell_node::{TEAM_LEASE, TeamReading};
 use tidewell_wire::compute::ComputeError;
-use tidewell_wire::keyring::{ReadRevocations, Revocations};
-use tidewell_wire::team::VouchForTeam;
+use tidewell_wire::keyring::{ReadRevocations, Revocations, VouchForTeam};
 use tokio::time::{sleep, timeout};
 
 use crate::database::Database;

@@ -21,12 +21,13 @@ use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
+use super::Shared;
 use super::backup::CALL;
 use super::extract::{Caller, Query, Time, json_in, page_length, read_body, rfc3339};
-use super::{Shared, pace};
 use crate::auth::{Grant, bearer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::pace;
 
 const TEXT_BYTES_MAX: usize = 256;
 const RECORD_PATIENCE: Duration = Duration::from_millis(500);

@@ -4,24 +4,11 @@
 
 use nix::sys::statvfs::statvfs;
 use tidewell_core::TeamId;
-use tidewell_shares::{Permit, Shares};
+use tidewell_shares::Permit;
 use tokio::time::timeout;
 
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-
-const BUFFER_BYTES_MAX: usize = 1 << 30;
-
-pub struct Downloads {
-    disk: Shares,
-    buffers: Shares,
-}
-
-impl Default for Downloads {
-    fn default() -> Self {
-        Self { disk: Shares::default(), buffers: Shares::new(BUFFER_BYTES_MAX, BUFFER_BYTES_MAX / 4) }
-    }
-}
 
 impl Gateway {
     /// A team's spools may take as much of the disk as they leave free. One alone always gets in.

@@ -17,11 +17,11 @@ use crate::body::{Lingering, Payer};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::parse_name;
+pub use crate::pace::PAGE_LENGTH_MAX;
 use crate::routing::{DATABASE_ID, Destination, Meant};
 
 const BODY_BYTES_MAX: usize = 64 << 10;
 const PAGE_LENGTH: u32 = 100;
-pub const PAGE_LENGTH_MAX: u32 = 1000;
 
 /// The admin, or a token that manages all of a team.
 pub struct Caller(pub Grant);

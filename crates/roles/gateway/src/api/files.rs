@@ -1,7 +1,6 @@
 //! SQLite files in and out. Both stream, through a compressed spool in the gateway's folder.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Json;
@@ -12,9 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tidewell_core::TeamId;
-use tidewell_layer_reader::{Store, StoreOptions};
-use tidewell_node::Node;
-use tidewell_shares::{Permit, Share, Shares};
+use tidewell_shares::{Permit, Share};
 use tidewell_sqlite_file::MAGIC;
 use tidewell_transfer as transfer;
 use tidewell_transfer::InWalMode;
@@ -22,13 +19,11 @@ use tidewell_wire::keyring::Access;
 use tidewell_wire::row::Row;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Shared;
 use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
-use super::downloads::Downloads;
 use super::extract::{Exporter, Manager, Name, Query, Time};
 use super::history::{Pinned, Point};
-use super::slow_start;
+use super::{Shared, slow_start};
 use crate::auth::Grant;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
@@ -37,57 +32,9 @@ use crate::meter::Till;
 use crate::routing::Meant;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
-/// Each holds buffers, and a spool on disk.
-const TRANSFERS_MAX: usize = 32;
-const LARGE_PUSHES_MAX: usize = 8;
-/// Each may hold all the commits between two checkpoints in memory.
-const HISTORY_CALLS_MAX: usize = 64;
-/// Each waits for one write to the store, so a team's share allows over a thousand a second.
-const BRANCHES_MAX: usize = 1024;
-/// So that one team's slow calls can't hold every turn.
-const TEAMS_SERVED_MIN: usize = 4;
-/// Many pulls run at once, and each reads a page only once.
-const PULL_CACHE_BYTES: u64 = 8 << 20;
 /// What an export reads ahead, and the chunk that is being sent.
 const EXPORT_BUFFER_BYTES: usize = 5 << 20;
 const SQLITE_FILE: &str = "application/vnd.sqlite3";
-
-pub struct Transfers {
-    store: Store,
-    spool_dir: PathBuf,
-    files: Shares,
-    pub(super) downloads: Downloads,
-    pushes: Shares,
-    pub(super) history: Shares,
-    pub(super) branches: Shares,
-}
-
-impl Transfers {
-    pub fn new(node: &Node) -> anyhow::Result<Self> {
-        Ok(Self {
-            store: Store::new(node.store()?, StoreOptions::default()),
-            spool_dir: node.args.data_dir.clone(),
-            files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
-            pushes: Shares::new(LARGE_PUSHES_MAX, LARGE_PUSHES_MAX / TEAMS_SERVED_MIN),
-            downloads: Downloads::default(),
-            history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
-            branches: Shares::new(BRANCHES_MAX, BRANCHES_MAX / TEAMS_SERVED_MIN),
-        })
-    }
-
-    /// Its cache ends with the call that uses it, so an eviction has nothing to find on a gateway.
-    pub fn store(&self) -> Store {
-        self.store.with_own_cache()
-    }
-
-    pub fn store_with_cache_of(&self, bytes: u64) -> Store {
-        self.store.with_own_cache_of(bytes)
-    }
-
-    pub fn store_for_pulls(&self) -> Store {
-        self.store.with_own_cache_of(PULL_CACHE_BYTES)
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

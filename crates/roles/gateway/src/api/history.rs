@@ -25,9 +25,10 @@ use utoipa::{IntoParams, ToSchema};
 use super::Shared;
 use super::extract::{Database, Input, Query, Time, rfc3339};
 use crate::auth::Grant;
+use crate::deliver::Errand;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
-use crate::routing::{Destination, Errand, Meant, Pending};
+use crate::routing::{Destination, Meant, Pending};
 
 /// A branch, an export or a suspend waits for the upload of every restore before it.
 const RESTORES_WAITING_MAX: usize = 16;

@@ -20,11 +20,10 @@ mod history;
 mod keyring;
 mod losses;
 mod nodes;
-mod pace;
 mod platform;
 mod previews;
+mod reads;
 mod rebuild;
-mod recorder;
 mod rename;
 mod set_aside;
 mod slow;
@@ -58,10 +57,8 @@ use utoipa_axum::routes;
 
 pub use self::each::take_over_migrations;
 use self::each::{migrations, query};
-pub use self::files::Transfers;
+
 use self::keyring::{groups, named_tokens, signing_keys};
-pub use self::pace::Pace;
-pub use self::recorder::Recorder;
 use crate::failure::{ErrorBody, Failure, Result};
 use crate::gateway::Gateway;
 

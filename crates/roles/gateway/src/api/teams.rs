@@ -20,11 +20,12 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::budgets::{Monthly, MonthlyChange, changed};
-use super::extract::{Admin, Caller, Input, Name, PAGE_LENGTH_MAX, Query, cut_page, page_length, rfc3339};
+use super::extract::{Admin, Caller, Input, Name, Query, cut_page, page_length, rfc3339};
 use crate::auth::{Grant, Secret};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
+use crate::pace::PAGE_LENGTH_MAX;
 use crate::routing::Backoff;
 
 const VISITS_AT_ONCE: usize = 256;

@@ -10,10 +10,9 @@ use tidewell_hrana::code;
 use tidewell_node::TEAM_LEASE;
 use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
 use tidewell_wire::guard::Guard;
-use tidewell_wire::keyring::ReadRevocations;
+use tidewell_wire::keyring::{ReadRevocations, TeamRevoked};
 use tidewell_wire::names::ReadAllOusted;
 use tidewell_wire::row::Row;
-use tidewell_wire::team::TeamRevoked;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;

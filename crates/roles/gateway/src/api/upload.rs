@@ -13,10 +13,11 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::Access;
 
 use super::create::successor_of;
-use super::{Shared, audit, pace};
+use super::{Shared, audit};
 use crate::auth::bearer;
 use crate::body::Lingering;
 use crate::failure::{Failure, Result};
+use crate::pace;
 use crate::sql::Address;
 
 pub async fn upload(State(gateway): Shared, request: Request) -> Result<Response> {

@@ -179,7 +179,7 @@ impl OwnSigned {
                 Some(Scope { key: name.clone(), serial: *serial, terms: terms.clone(), maker: None }.into());
             let digest =
                 token.bytes().rev().take(32).fold(1, |mark, byte| tidewell_core::mix(mark ^ u64::from(byte)));
-            let mark = super::grant::mark(issued, digest as u32);
+            let mark = crate::grant::mark(issued, digest as u32);
             Some(Grant::Team { name: team.into(), id: *team_id, epoch: *epoch, mark, scope })
         };
         // The same key may have been registered again.

@@ -9,16 +9,13 @@
 mod admission;
 mod backoff;
 mod computes;
-mod deliver;
 mod destination;
 mod outlook;
 mod peeks;
 mod peers;
-mod routes;
-mod second_try;
+pub mod routes;
 
 pub use backoff::Backoff;
-pub use deliver::Errand;
 pub use destination::{DATABASE_ID, Destination, Meant};
 pub use peers::{Peers, Pending};
 pub use routes::Routes;

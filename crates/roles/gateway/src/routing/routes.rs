@@ -5,7 +5,8 @@
 //! requests for an idle database takes one place in the wake queue, and all go to the same compute.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -18,8 +19,7 @@ use tidewell_core::{DatabaseId, NodeName};
 use tidewell_node::Node;
 use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
 use tidewell_wire::compute::Target;
-use tidewell_wire::fleet::Role;
-use tidewell_wire::fleet::UNSETTLED_ROUTE_LASTS;
+use tidewell_wire::fleet::{Role, UNSETTLED_ROUTE_LASTS};
 use tidewell_wire::names::{FindAwake, Resolve, is_admins_host, with_host_mark, without_host_mark};
 use tidewell_wire::row::Row;
 use tokio::sync::OnceCell;
@@ -31,10 +31,10 @@ use super::computes::Computes;
 use super::destination::Tenure;
 use super::outlook::Outlook;
 use super::peeks::Peeks;
-use crate::Options;
 use crate::auth::Tenancy;
 use crate::failure::{Failure, Result};
 use crate::metrics::Metrics;
+use crate::options::Options;
 
 /// Twice the most databases that are expected to be awake, at about 250 bytes each.
 const PRIMARIES_CACHED_MAX: usize = 100_000;
@@ -288,7 +288,7 @@ impl Routes {
     }
 
     /// Where the catalog would have it run. The grant isn't checked.
-    pub(super) async fn ask(&self, to: Destination<'_>) -> Answer<Option<(Placement, Arc<Route>)>> {
+    pub(crate) async fn ask(&self, to: Destination<'_>) -> Answer<Option<(Placement, Arc<Route>)>> {
         self.metrics.lookups.inc();
         let gateway = Some(self.node.info.name.clone());
         let route = catalog::Route { name: to.name.to_owned(), replica: to.replica, gateway };

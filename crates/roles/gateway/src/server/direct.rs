@@ -26,9 +26,10 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::plain::{self, Plain, Sorted};
-use super::{IDLE_TIME_MAX, Place, polls};
+use super::{IDLE_TIME_MAX, polls};
 use crate::body::SMALL_BYTES;
 use crate::gateway::Gateway;
+use crate::places::Place;
 use crate::routing::Meant;
 use crate::sql;
 

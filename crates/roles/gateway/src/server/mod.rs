@@ -2,9 +2,8 @@
 
 mod certificate;
 mod direct;
+mod endpoints;
 mod loan;
-mod origins;
-mod places;
 mod plain;
 mod polls;
 mod review;
@@ -36,15 +35,14 @@ use tokio_rustls::TlsAcceptor;
 
 use self::direct::Direct;
 use self::loan::Loan;
-use self::origins::Origins;
-pub use self::places::Place;
-use self::places::Places;
-pub use self::review::Reviews;
 use self::socket::Socket;
+use crate::api::sync::Copier;
 use crate::auth::bearer;
 use crate::body::Lingering;
 use crate::failure::Failure;
 use crate::gateway::Gateway;
+use crate::places::origins::Origins;
+use crate::places::{Place, Places};
 use crate::routing::Meant;
 use crate::{api, sql};
 
@@ -63,6 +61,7 @@ pub struct Server {
 
 struct Site {
     gateway: Arc<Gateway>,
+    copier: Arc<Copier>,
     management: TowerToHyperService<axum::Router>,
     tls: Option<TlsAcceptor>,
 }
@@ -81,7 +80,12 @@ impl Server {
         let files_max = getrlimit(Resource::RLIMIT_NOFILE)?.0;
         let count = u64::from(gateway.options.connections_max).min(files_max - files_max / 8);
         let places = Places::new(count as usize, gateway.metrics.connections.clone());
-        Ok(Self { listener: gateway.node.bind()?, places, site: Arc::new(Site { gateway, management, tls }) })
+        let copier = Copier::new(gateway.clone());
+        Ok(Self {
+            listener: gateway.node.bind()?,
+            places,
+            site: Arc::new(Site { gateway, copier, management, tls }),
+        })
     }
 
     pub async fn run(self, terminated: impl Future<Output = ()>) -> anyhow::Result<()> {
@@ -210,7 +214,7 @@ impl Site {
                 remoteEncryptionKey, and encrypt values before you store them";
             Failure::bad_request(why).into_response()
         } else if let Some(address) = sql::Address::of(&request) {
-            sql::answer(&self.gateway, place, address, request).await
+            endpoints::answer(&self.copier, place, address, request).await
         } else {
             Box::pin(self.manage(request, place)).await?
         };

@@ -9,36 +9,21 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use tidewell_core::{Format, TeamId};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::places::{Place, tenant_of};
 use crate::auth::Grant;
 use crate::failure::Result;
 use crate::gateway::Gateway;
+use crate::places::{Place, tenant_of};
 
 const WAIT_MAX: Duration = Duration::from_millis(800);
 const CHECKS_AT_ONCE: usize = 16;
 /// A tenant's next review comes this long after its last, and later if that took long.
 const REST: Duration = Duration::from_secs(1);
-const ENDED_KEPT_MAX: usize = 20_000;
 /// A token that a rebuild has suspended can come back.
 const ENDED_KEPT_FOR: Duration = Duration::from_secs(60);
-
-pub struct Reviews {
-    /// Each is cancelled once it is done, and stays for its rest.
-    latest: Mutex<HashMap<TeamId, CancellationToken>>,
-    ended: Cache<Vec<u8>, Instant>,
-}
-
-impl Default for Reviews {
-    fn default() -> Self {
-        Self { latest: Mutex::default(), ended: Cache::new(ENDED_KEPT_MAX) }
-    }
-}
 
 impl Gateway {
     /// Counts the connection as the grant's tenant's. One whose grant is known to have ended stays what it was, and its

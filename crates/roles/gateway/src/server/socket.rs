@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
-use super::Place;
+use crate::places::Place;
 
 /// The kernel would otherwise queue megabytes, and keep a write waiting until a third of them had left, so that a slow
 /// reader would look like one that has stopped.

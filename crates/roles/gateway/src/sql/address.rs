@@ -12,8 +12,8 @@ use tidewell_wire::keyring::Reach;
 use tidewell_wire::names::{join, name_in_label, split};
 
 use super::caller::Caller;
+use super::copies;
 use super::mark;
-use crate::api::sync;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::names::{is_protocol_version, parse_name};
@@ -28,7 +28,7 @@ pub enum Endpoint {
     V1Execute,
     V1Batch,
     Dump,
-    Sync(sync::Endpoint),
+    Sync(copies::Endpoint),
     Health,
     Version,
     /// Asks whether a version is spoken.
@@ -54,7 +54,7 @@ impl Endpoint {
 
     /// Whether it gives changed rows.
     pub fn is_feed(self) -> bool {
-        matches!(self, Self::Sync(sync::Endpoint::Changes | sync::Endpoint::Shape))
+        matches!(self, Self::Sync(copies::Endpoint::Changes | copies::Endpoint::Shape))
     }
 
     /// What a compute calls it, if computes speak it.
@@ -143,7 +143,7 @@ impl Address {
             (Some("health"), None, _) => Endpoint::Health,
             (Some("version"), None, _) => Endpoint::Version,
             (None, ..) => Endpoint::Base,
-            _ => sync::Endpoint::parse(rest).map_or(Endpoint::Unknown, Endpoint::Sync),
+            _ => copies::Endpoint::parse(rest).map_or(Endpoint::Unknown, Endpoint::Sync),
         };
         Self {
             name: name.map(str::to_owned),

@@ -18,8 +18,8 @@ use tidewell_wire::compute::Endpoint;
 use super::forward::Answer;
 use super::stranded::leading_baton;
 use crate::gateway::Gateway;
+use crate::places::Place;
 use crate::routing::Destination;
-use crate::server::Place;
 
 const PROXY_HEADERS: [&str; 6] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];

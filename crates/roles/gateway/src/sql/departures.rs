@@ -4,52 +4,16 @@
 //! is therefore always one that has left, and each such holder keeps the line that long. So a `BEGIN` that gets the lock
 //! after about as long as another waited before it left gives the lock back, and asks again once that time has passed.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 use tokio::time::{Instant, sleep};
 
 use super::forward::{Answer, Query};
 use super::stranded::{leading_baton, starts_a_stream};
+use crate::departures::UNSEEN_TIME_MAX;
 use crate::failure::Result;
 use crate::gateway::Gateway;
-
-/// How long a hang-up may take to show.
-const UNSEEN_TIME_MAX: Duration = Duration::from_millis(500);
-/// As long as an idle holder may keep the lock.
-const REMEMBERED_TIME: Duration = Duration::from_secs(10);
-const REMEMBERED_MAX: usize = 1024;
-
-struct Departure {
-    database: String,
-    waited: Duration,
-    at: Instant,
-}
-
-/// The latest clients to leave while their `BEGIN` waited.
-#[derive(Default)]
-pub struct Departures(Mutex<VecDeque<Departure>>);
-
-impl Departures {
-    fn note(&self, database: &str, waited: Duration) {
-        // Or a `BEGIN` that hasn't waited at all would be in doubt.
-        if waited > UNSEEN_TIME_MAX {
-            let mut latest = self.0.lock();
-            latest.push_front(Departure { database: database.to_owned(), waited, at: Instant::now() });
-            latest.truncate(REMEMBERED_MAX);
-        }
-    }
-
-    /// For how much longer it is in doubt whether a client that has waited so long is still there.
-    fn doubt(&self, database: &str, waited: Duration) -> Option<Duration> {
-        let latest = self.0.lock();
-        let alike = latest.iter().filter(|it| it.database == database && it.at.elapsed() < REMEMBERED_TIME);
-        alike.filter_map(|it| it.waited.checked_sub(waited)).filter(|left| *left < UNSEEN_TIME_MAX).max()
-    }
-}
 
 /// A baton that needs no connection holds all of its stream's state, and each use of it starts a stream with a new id.
 fn can_be_sent_twice(gateway: &Gateway, body: &[u8]) -> bool {

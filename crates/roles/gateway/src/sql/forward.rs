@@ -14,17 +14,18 @@ use tidewell_hrana::{Manner, PipelineRequest, StreamRequest, to_json};
 use tidewell_net::Link;
 use tidewell_wire::baton::Baton;
 use tidewell_wire::compute::{
-    Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, SqlOnce, Standpoint, Target, Token,
+    Abandon, ComputeError, Endpoint, Sql, SqlAnswer, SqlMore, SqlOnce, Standpoint, Target,
 };
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::stranded;
+use crate::deliver::{Errand, trivial_query};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::meter::Till;
-use crate::routing::{Destination, Errand, Pending};
+use crate::routing::{Destination, Pending};
 
 /// The position may never come, and the client can fall back on the primary.
 const MIN_POSITION_HOLD_TIME: Duration = Duration::from_secs(5);
@@ -252,23 +253,6 @@ impl Errand for Forwarding<'_> {
 
     fn hold_time_max(&self) -> Duration {
         self.query.min_position.map_or(Duration::MAX, |_| MIN_POSITION_HOLD_TIME)
-    }
-}
-
-/// A query whose only effect is to wake its target.
-pub fn trivial_query(target: Target) -> Sql {
-    let body = br#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}},{"type":"close"}]}"#;
-    Sql {
-        id: rand::random(),
-        request: RequestId::default(),
-        target,
-        endpoint: Endpoint::Pipeline,
-        manner: Manner::default(),
-        body: Bytes::from_static(body),
-        read_only: true,
-        token: Token::Admin,
-        resent: false,
-        min_position: None,
     }
 }
 

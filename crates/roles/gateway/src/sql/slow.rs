@@ -14,8 +14,6 @@ use crate::routing::Destination;
 
 const SLOW: Duration = Duration::from_secs(1);
 const STORE_READS_MAX: usize = 100;
-/// When everything is slow, a sample says as much, and adds no load.
-pub const TRACES_AT_ONCE: usize = 4;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 
 impl Gateway {

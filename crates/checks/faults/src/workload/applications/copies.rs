@@ -15,10 +15,10 @@ use tempfile::TempDir;
 use tokio::process::Command;
 
 use super::{Application, RETRY_MS};
-use crate::check::Promise;
 use crate::client::local_copy::{excuse_a_new_history, history_of};
 use crate::client::malformed;
 use crate::model::{self, KEYS};
+use crate::promise::Promise;
 use crate::record::{Failure, Source, Target, What};
 use crate::sleep_ms;
 use crate::workload::operator::Point;

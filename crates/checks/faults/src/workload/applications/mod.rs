@@ -10,7 +10,8 @@ use std::fmt::Display;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -22,8 +23,8 @@ use tokio::process::{Child, ChildStdout, Command};
 
 use super::session::decode;
 use super::{Database, Family, Operator, Origin, Session, Workload};
-use crate::check::Promise;
 use crate::model::{self, Change};
+use crate::promise::Promise;
 use crate::record::{Ack, Failure, What};
 use crate::{PATIENCE, patiently, sleep_ms};
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::raft::{LogId, Vote};
+use crate::entries::{LogId, Vote};
+use crate::timings::{Recent, Span};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// A member stands once the leader has owed it a pulse for this many of its own ticks, and a majority for one fewer.
@@ -19,28 +20,6 @@ const MARGIN: u32 = 4;
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 const CALM: Duration = Duration::from_secs(10);
-
-/// The shortest and the longest of a few recent times.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Span {
-    pub least: Duration,
-    pub most: Duration,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Recent([Duration; 3]);
-
-impl Recent {
-    pub fn note(&mut self, took: Duration) {
-        self.0 = [took, self.0[0], self.0[1]];
-    }
-
-    /// One that is still under way after `so_far` counts too, though a lone stall counts for half.
-    pub fn span(&self, so_far: Duration) -> Span {
-        let [a, b, c] = self.0;
-        Span { least: a.min(b).min(c).max(so_far / 2), most: a.max(b).max(c).max(so_far) }
-    }
-}
 
 /// What a member says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,7 +22,6 @@ use tidewell_wire::callers::Callers;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::board::{Board, Move, Pulse, TICK};
-pub use self::board::{Recent, Span};
 use super::Raft;
 use super::gate::Gate;
 

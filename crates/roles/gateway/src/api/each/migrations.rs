@@ -8,7 +8,7 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::Timestamp;
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::migrations::{self, Failed, Migration, MigrationChange, ReadMigrations};
 use utoipa::{IntoParams, ToSchema};

@@ -20,12 +20,12 @@ use tidewell_wire::keyring::Reach;
 use tidewell_wire::migrations::Selection;
 use tidewell_wire::row::Row;
 
-pub use self::take_over::take_over_migrations;
-use super::extract::PAGE_LENGTH_MAX;
-use super::pace::{UNTIL_SERVED, WAIT_MAX};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::pace::{PAGE_LENGTH_MAX, UNTIL_SERVED, WAIT_MAX};
+
+pub use self::take_over::take_over_migrations;
 
 /// Their wakes also wait for their team's turns, like any others.
 const AT_ONCE_MAX: usize = 512;

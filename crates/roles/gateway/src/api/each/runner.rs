@@ -22,11 +22,11 @@ use tokio::time::{Instant, sleep_until};
 
 use super::script::Script;
 use super::window::{Outcome, Window};
-use crate::api::pace::UNTIL_SERVED;
 use crate::auth::Grant;
 use crate::body::Charge;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::pace::UNTIL_SERVED;
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 const MESSAGE_CHARS_MAX: usize = 200;

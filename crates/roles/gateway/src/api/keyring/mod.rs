@@ -17,11 +17,11 @@ use tidewell_wire::team::Team;
 use utoipa::IntoParams;
 
 use super::extract::{Caller, Query};
-use super::pace::WAIT_MAX;
 use crate::auth::{Grant, Secret, read_keyring};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::check_name;
+use crate::pace::WAIT_MAX;
 
 /// So many cost the catalog about as much to read as a row.
 const KEYS_A_ROW: usize = 4;

@@ -13,10 +13,11 @@ use serde_json::{Value, json};
 use tidewell_wire::names::{Resolve, host_label, join, name_in_label, split};
 
 use super::{Answer, Call, LOCATION, groups, items};
-use crate::api::extract::{PAGE_LENGTH_MAX, Time, rfc3339};
+use crate::api::extract::{Time, rfc3339};
 use crate::api::usage::{end_of_span, last_moment};
 use crate::failure::{Failure, Result};
 use crate::names::check_name;
+use crate::pace::PAGE_LENGTH_MAX;
 use crate::routing::DATABASE_ID;
 
 const DNS_LABEL_BYTES_MAX: usize = 63;

@@ -12,9 +12,9 @@ use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
 
 use super::Tip;
-use super::sharing::Sharing;
+use crate::api::sync::Copier;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::sharing::Sharing;
 
 const DATABASES_MAX: usize = 1 << 17;
 
@@ -46,7 +46,7 @@ impl Findings {
     }
 }
 
-impl Gateway {
+impl Copier {
     pub(super) async fn require_same_defaults(&self, Tip { row, newest, .. }: &Tip) -> Result<()> {
         let (findings, newest) = (&self.copies.findings, *newest);
         let sound = match findings.latest.get(&(row.id, row.history())) {

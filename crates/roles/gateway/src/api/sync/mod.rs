@@ -14,11 +14,12 @@ mod marks;
 mod pull;
 mod revision;
 mod rights;
-mod sharing;
+
 mod source;
 mod update;
 mod waiting;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
@@ -34,68 +35,48 @@ use crate::body::Lingering;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::meter::Till;
+use crate::places::Place;
 use crate::routing::Destination;
-use crate::server::Place;
+use crate::sql::copies::Endpoint;
 use crate::sql::{Address, admit};
 
 /// Both protocols know only this size.
 const PAGE_BYTES: usize = 4096;
 const REQUEST_BYTES_MAX: usize = 1 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Endpoint {
-    Info,
-    Export {
-        generation: u32,
-    },
-    Frames {
-        generation: u32,
-        first: u32,
-        end: u32,
-    },
-    PullUpdates,
-    /// The feed of changed rows.
-    Changes,
-    /// The same in Electric's protocol.
-    Shape,
-    /// libSQL's older protocol, which a client tries if `/info` fails.
-    Grpc,
+/// A gateway, as it serves local copies and feeds.
+pub struct Copier {
+    pub gateway: Arc<Gateway>,
+    copies: Copies,
 }
 
-impl Endpoint {
-    pub fn parse<'a>(mut segments: impl Iterator<Item = &'a str>) -> Option<Self> {
-        let name = segments.next()?;
-        if name == "v1" {
-            return segments.eq(["shape"]).then_some(Self::Shape);
-        }
-        let mut number = || segments.next()?.parse().ok();
-        let endpoint = match name {
-            "info" => Self::Info,
-            "export" => Self::Export { generation: number()? },
-            "changes" => Self::Changes,
-            "pull-updates" => Self::PullUpdates,
-            // A push may go on with a baton.
-            "sync" => return Some(Self::Frames { generation: number()?, first: number()?, end: number()? }),
-            "wal_log.ReplicationLog" | "proxy.Proxy" => return Some(Self::Grpc),
-            _ => return None,
-        };
-        segments.next().is_none().then_some(endpoint)
+impl Copier {
+    pub fn new(gateway: Arc<Gateway>) -> Arc<Self> {
+        Arc::new(Self { gateway, copies: Copies::default() })
+    }
+}
+
+impl Deref for Copier {
+    type Target = Arc<Gateway>;
+
+    fn deref(&self) -> &Arc<Gateway> {
+        &self.gateway
     }
 }
 
 /// What the requests of local copies share.
 #[derive(Default)]
-pub struct Copies {
+struct Copies {
     updates: update::Updates,
     appends: frames::Appends,
     findings: defaults::Findings,
-    stores: source::Stores,
+
     watches: waiting::Watches,
     feeds: feed::Feeds,
 }
 
 pub async fn answer(
-    gateway: &Arc<Gateway>,
+    gateway: &Arc<Copier>,
     place: &Place,
     (address, endpoint): (&Address, Endpoint),
     head: &Parts,
@@ -113,7 +94,7 @@ pub async fn answer(
 }
 
 async fn serve(
-    gateway: &Arc<Gateway>,
+    gateway: &Arc<Copier>,
     (place, till): (&Place, &Till),
     (address, endpoint): (&Address, Endpoint),
     head: &Parts,
@@ -221,7 +202,7 @@ impl Gateway {
 /// One request.
 #[derive(Clone, Copy)]
 struct Puller<'a> {
-    gateway: &'a Arc<Gateway>,
+    gateway: &'a Arc<Copier>,
     place: &'a Place,
     till: &'a Till,
     grant: &'a Grant,

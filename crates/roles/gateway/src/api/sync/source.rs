@@ -4,38 +4,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{DatabaseId, NodeName, PageNo, PastCommit, Position, TeamId, Timestamp};
+use tidewell_core::{NodeName, PageNo, PastCommit, Position, TeamId, Timestamp};
 use tidewell_layer_reader::{Head, Store, changed_pages, past_commits};
 use tidewell_transfer::{Keeper, LocalCopy, ReadPages, Tables};
 use tidewell_wire::Call;
+use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{ChangedPages, CopyPages, ReadCommits};
-use tokio::sync::Semaphore;
 
-use super::sharing::{Shared, Sharing};
+use crate::api::sync::update::overtaken;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::routing::Backoff;
+use crate::sharing::Shared;
+use crate::transfers::{Key, Stores};
 
 /// A pull is several requests, so a cache outlasts its request by this much.
 const CACHE_LINGERS: Duration = Duration::from_secs(2);
-const LINGERING_MAX: usize = 16;
 /// A page server holds a call's pages until it has them all, and gives up on one that takes too long.
 const PAGES_A_CALL: usize = 256;
-
-/// An eviction ends the use of what was cached before it.
-type Key = (DatabaseId, Option<Timestamp>);
-
-pub struct Stores {
-    shared: Sharing<Key, Store>,
-    lingering: Arc<Semaphore>,
-}
-
-impl Default for Stores {
-    fn default() -> Self {
-        Self { shared: Sharing::default(), lingering: Semaphore::new(LINGERING_MAX).into() }
-    }
-}
 
 pub struct Source<'a> {
     gateway: &'a Gateway,
@@ -76,7 +64,7 @@ impl Gateway {
     }
 
     fn store_of(&self, row: &Row) -> Arc<Shared<Key, Store>> {
-        let Stores { shared, lingering } = &self.copies.stores;
+        let Stores { shared, lingering } = &self.transfers.caches;
         let new = || self.transfers.store_for_pulls().for_tenant(TeamId::of(row.team.as_deref()));
         let (store, is_new) = shared.join((row.id, row.extras.evicted_at), new);
         if is_new && let Ok(turn) = lingering.clone().try_acquire_owned() {
@@ -194,5 +182,26 @@ impl Source<'_> {
             PageError::Damaged(cause) => Failure::damaged(cause),
             _ => Failure::unavailable(error),
         })
+    }
+}
+
+impl Gateway {
+    /// Reads again through passing failures, with the newest row of the same history.
+    pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
+        &self,
+        first: &Row,
+        read: impl Fn(Row) -> F,
+    ) -> Result<T> {
+        let (backoff, mut row) = (Backoff::new(self.hold_time()), first.clone());
+        loop {
+            match read(row.clone()).await {
+                Err(failure) if failure.code == OUTSIDE_HISTORY => return Err(overtaken()),
+                Err(failure) if failure.is_transient() && backoff.pause().await => {}
+                outcome => return outcome,
+            }
+            row = Some(self.reread(&row).await?)
+                .filter(|it| it.history() == first.history())
+                .ok_or_else(overtaken)?;
+        }
     }
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use axum::http::{Version, header};
 use axum::response::Response;
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
 use tidewell_core::{DatabaseId, PageNo, PageSize, Position, TeamId};
 use tidewell_layer_format::Error;
@@ -26,13 +26,12 @@ use tokio::time::timeout;
 use super::hazards::Hazards;
 use super::layout::{FRAME_BYTES, Layout, pad};
 use super::pull::selection;
-use super::sharing::{Shared, Sharing};
 use super::source::Source;
 use super::{PAGE_BYTES, Puller, Tip, start_afresh};
 use crate::api::history::{Pinned, Point};
+use crate::api::sync::Copier;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
-use crate::routing::Backoff;
+use crate::sharing::{Shared, Sharing};
 use crate::sql::{respond, streamed};
 
 pub const BYTES: &str = "application/octet-stream";
@@ -204,7 +203,7 @@ impl From<OwnFrames> for Bytes {
     }
 }
 
-impl Gateway {
+impl Copier {
     pub(super) async fn turn_to_read(&self, row: &Row) -> Result<Permit> {
         self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await
     }
@@ -229,25 +228,6 @@ impl Gateway {
             Ok(found.map_or((1, 1), |(copy, pages, _)| (pages.len() as u32, copy.page_count)))
         };
         self.patiently(row, count).await
-    }
-
-    /// Reads again through passing failures, with the newest row of the same history.
-    pub(super) async fn patiently<T, F: Future<Output = Result<T>>>(
-        &self,
-        first: &Row,
-        read: impl Fn(Row) -> F,
-    ) -> Result<T> {
-        let (backoff, mut row) = (Backoff::new(self.hold_time()), first.clone());
-        loop {
-            match read(row.clone()).await {
-                Err(failure) if failure.code == OUTSIDE_HISTORY => return Err(overtaken()),
-                Err(failure) if failure.is_transient() && backoff.pause().await => {}
-                outcome => return outcome,
-            }
-            row = Some(self.reread(&row).await?)
-                .filter(|it| it.history() == first.history())
-                .ok_or_else(overtaken)?;
-        }
     }
 
     async fn make(&self, row: &Row, wanted: &Wanted, readable: Position) -> Result<Contents> {

@@ -16,10 +16,10 @@ use tidewell_wire::sync::{AwaitCommit, AwaitRow, WAIT_MAX};
 use tokio::sync::{Mutex, MutexGuard, Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::sharing::{Shared, Sharing};
 use super::{Puller, Tip, foreign_copy};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
+use crate::sharing::{Shared, Sharing};
 
 /// After it has told of a commit, a watch rests this long for each poll that it told. So a busy database's copies take
 /// a fixed share of the gateway, and get more commits in each answer as they grow in number.
@@ -85,7 +85,7 @@ impl Puller<'_> {
         let mut resolved = row.version;
         match is_new {
             true => gateway.node.network.executor().spawn(keep(
-                gateway.clone(),
+                Arc::clone(&gateway.gateway),
                 watch.clone(),
                 row.clone().into(),
             )),

@@ -46,7 +46,7 @@ use crate::body::{Allowance, Charge, Payer, chew};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::meter::Till;
-use crate::server::Place;
+use crate::places::Place;
 
 /// The best first. Each JSON version takes the later ones' requests too.
 const SUBPROTOCOLS: [&str; 4] = ["hrana3-protobuf", "hrana3", "hrana2", "hrana1"];

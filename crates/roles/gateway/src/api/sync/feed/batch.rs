@@ -17,11 +17,10 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::leftovers::Leftovers;
-use crate::api::sync::Tip;
-use crate::api::sync::sharing::{Shared, Sharing};
 use crate::api::sync::source::Source;
+use crate::api::sync::{Copier, Tip};
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
+use crate::sharing::{Shared, Sharing};
 
 /// Each takes up to about 25 MB, beside its large rows.
 const READS_AT_ONCE_MAX: usize = 64;
@@ -137,7 +136,7 @@ impl AsRef<[u8]> for Held {
     }
 }
 
-impl Gateway {
+impl Copier {
     pub(super) async fn batch(self: &Arc<Self>, tip: &Arc<Tip>, asked: Asked) -> Result<Batch> {
         let key = (tip.row.id, tip.row.history(), tip.newest, asked.clone());
         let (shared, _) = self.copies.feeds.batches.join(key, OnceCell::new);
@@ -282,7 +281,7 @@ impl Gateway {
 }
 
 struct Past<'a> {
-    gateway: &'a Gateway,
+    gateway: &'a Copier,
     row: &'a Row,
     source: Source<'a>,
     /// For the largest row so far, and its size.

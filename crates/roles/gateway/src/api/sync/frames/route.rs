@@ -9,10 +9,10 @@ use tidewell_wire::stops::{AwaitWitnesses, ReadStops, Stop, StopChange, StopList
 use tokio::sync::OnceCell;
 
 use super::numbering::Numbering;
-use crate::api::sync::sharing::Sharing;
 use crate::api::sync::update::overtaken;
 use crate::api::sync::{Puller, Tip};
 use crate::failure::{Failure, Result};
+use crate::sharing::Sharing;
 
 /// A request needs ten at most, unless the history expires as fast as it goes.
 const READINGS_MAX: usize = 32;

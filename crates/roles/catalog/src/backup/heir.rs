@@ -1,0 +1,106 @@
+//! Keeps a rebuild off the store of a cluster that may be alive.
+//!
+//! A backup alone doesn't tell a lost catalog from a drill on a live cluster's store, and an idle cluster leaves no
+//! trace there. But a node greets only the catalog that it works for. So a rebuild goes ahead once it is greeted from a
+//! disk that the backup knows.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use tidewell_catalog_state::{Table, read};
+use tidewell_net::CallError;
+use tidewell_node::refuse;
+use tidewell_wire::fleet::{Greet, NodeInfo, NodeState, Role};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::member::Member;
+
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(50);
+/// How long a rebuild waits for a known disk before it says so.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Returns once this catalog is the heir of the one whose backup gave `table`. Ends the process if it isn't.
+pub async fn claim_store(member: &Member, table: &impl Table) {
+    let (cluster, args) = (read::cluster(table), &member.node.args.store);
+    let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
+    // The stand-in is part of the store, and serves a drill as well as the cluster.
+    let is_known = |caller: &NodeInfo| {
+        caller.role != Role::Store && known.iter().any(|node| node.info.disk == caller.disk)
+    };
+    let mut since = Instant::now();
+    loop {
+        let callers = member.callers.of(cluster);
+        if known.is_empty() || member.takes_over_store() || callers.iter().any(is_known) {
+            break;
+        }
+        if since.elapsed() > PATIENCE {
+            let reason = format!(
+                "no node here has a disk of the cluster in {args}, so that cluster may be alive elsewhere, and a \
+                 rebuild would destroy its data. Start its log nodes with this catalog's addresses. If all its disks \
+                 are lost, or this bucket is a copy, start every member with --take-over-store"
+            );
+            if member.callers.of(None).iter().any(|caller| caller.role == Role::Log) {
+                refuse(reason);
+            }
+            tracing::warn!("the rebuild waits: {reason}");
+            since = Instant::now();
+        }
+        sleep(PAUSE).await;
+    }
+    loop {
+        let former = former_members(member, &known);
+        let signs = join_all(former.iter().map(|node| sign_of_life(member, node))).await;
+        let Some((NodeInfo { name, address, .. }, sign)) =
+            former.into_iter().zip(signs).max_by_key(|(_, sign)| *sign)
+        else {
+            return;
+        };
+        match sign {
+            Life::Serves => refuse(format_args!(
+                "the cluster in {args} is alive: its {name} answers at {address}. Stop that catalog before a rebuild. \
+                 For a drill, use a copy of the bucket and new credentials"
+            )),
+            Life::Listens if !member.takes_over_store() => {
+                let complaint = format!(
+                    "the rebuild waits, since the cluster in {args} may be alive: something listens at {address}, where \
+                     its {name} was, and is paused or has other credentials. Stop it or, if it is no part of that \
+                     cluster, start every member with --take-over-store"
+                );
+                tracing::warn!("{complaint}");
+                member.gate.stall.note_rebuild(complaint);
+                sleep(ANSWER_TIME).await;
+            }
+            Life::Listens | Life::None => return,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Life {
+    None,
+    /// It takes a connection, but doesn't say who it is.
+    Listens,
+    Serves,
+}
+
+/// The members of the backup's catalog that aren't this catalog's.
+fn former_members<'a>(member: &Member, known: &'a [NodeState]) -> Vec<&'a NodeInfo> {
+    let members = member.raft.server_metrics().borrow_watched().membership_config.clone();
+    let ours: Vec<_> = members.nodes().map(|(_, seat)| member.directory.address(seat)).collect();
+    let former = known.iter().filter(|node| node.info.role == Role::Catalog && !node.is_retired());
+    former.map(|node| &node.info).filter(|node| !ours.contains(&node.address)).collect()
+}
+
+async fn sign_of_life(member: &Member, NodeInfo { address, .. }: &NodeInfo) -> Life {
+    let greeting = Greet { info: member.node.info.clone(), cluster: member.node.cluster() };
+    let link = member.node.network.link_to_whoever_has(address);
+    match timeout(ANSWER_TIME, link.call(&greeting)).await {
+        Ok(Ok(Some(_))) => Life::Serves,
+        Ok(Ok(None) | Err(CallError::Refused | CallError::Unsupported)) => Life::None,
+        _ if matches!(timeout(ANSWER_TIME, TcpStream::connect(address)).await, Ok(Ok(_))) => Life::Listens,
+        _ => Life::None,
+    }
+}
