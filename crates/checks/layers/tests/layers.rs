@@ -15,16 +15,6 @@ use walkdir::WalkDir;
 /// A crate with more lines than this may have no circle, whether or not it has a table.
 const LARGE_LINES: usize = 3000;
 
-/// The large crates that still have a circle.
-const TANGLED: &[&str] = &[
-    "checks/faults",
-    "formats/wire",
-    "libraries/node",
-    "protocols/catalog-state",
-    "roles/catalog",
-    "roles/gateway",
-];
-
 const ROOT: &str = "the crate's root";
 
 struct Crate {
@@ -176,7 +166,7 @@ fn no_import_points_up_in_a_crates_table() {
 
 #[test]
 fn no_large_crate_has_a_circle() {
-    let large = Crate::all().into_iter().filter(|it| it.lines > LARGE_LINES && !TANGLED.contains(&&*it.name));
+    let large = Crate::all().into_iter().filter(|it| it.lines > LARGE_LINES);
     let faults: Vec<_> = large.flat_map(|it| it.list(|own, other| it.leads(other, own))).collect();
     assert!(faults.is_empty(), "these imports lie on a circle:\n{}", faults.join("\n"));
 }

@@ -33,6 +33,7 @@ use tidewell_node::{Node, NodeArgs};
 use tidewell_wire::baton::IsServing;
 use tidewell_wire::fleet::Role;
 
+pub use crate::api::USAGE_FIGURES;
 use crate::gateway::Gateway;
 pub use crate::options::Options;
 

@@ -45,20 +45,6 @@ pub async fn run(Options { mut scope, json, csv, target }: Options) -> Result<()
         return line(client.send(request.query(&[("format", "csv")])).await?.text().await?.trim_end());
     }
     let (list, label) = if scope.by.is_some() { ("totals", "name") } else { ("hours", "hour") };
-    let columns = [
-        label,
-        "active_ms",
-        "cpu_ms",
-        "wakes",
-        "commits",
-        "bytes_written",
-        "stored_bytes",
-        "rows_read",
-        "rows_written",
-        "requests",
-        "errors",
-        "awake_ms",
-        "bytes_sent",
-    ];
+    let columns = [&[label][..], &tidewell_gateway::USAGE_FIGURES].concat();
     Report::list(client.json(request).await?, list, &columns).print(json)
 }

@@ -80,10 +80,10 @@ fn a_rebuilt_table_takes_no_creation_that_the_lost_one_may_have_applied() {
     let mut catalog = at_version(Version::RELEASE_0_4);
     terms::count_afresh(&mut catalog.table);
     let mut new = Row::new(DatabaseId(2), "new".into());
-    assert!(terms::is_lost_creation(&catalog.table, 1, &new));
-    assert!(!terms::is_lost_creation(&catalog.table, 1, &catalog.row(DB)), "the rebuild has found that one");
+    assert!(read::is_lost_creation(&catalog.table, 1, &new));
+    assert!(!read::is_lost_creation(&catalog.table, 1, &catalog.row(DB)), "the rebuild has found that one");
     new.extras.sent_in_era = Some(1);
-    assert!(!terms::is_lost_creation(&catalog.table, 1, &new));
+    assert!(!read::is_lost_creation(&catalog.table, 1, &new));
 }
 
 /// Such a table gets its version only after the rebuild, which therefore counts as no fence.
@@ -94,9 +94,9 @@ fn nor_does_one_that_was_rebuilt_with_no_backup() {
     catalog.ok(Op::BackedUp(Backup::default()));
     catalog.ok(Op::RaiseVersion(ClusterVersion::at(Version::RELEASE_0_4)));
     let mut new = Row::new(DatabaseId(2), "new".into());
-    assert!(!terms::is_lost_creation(&catalog.table, 1, &new), "its sender has yet to hear of the version");
+    assert!(!read::is_lost_creation(&catalog.table, 1, &new), "its sender has yet to hear of the version");
     new.extras.sent_in_era = Some(0);
-    assert!(terms::is_lost_creation(&catalog.table, 1, &new));
+    assert!(read::is_lost_creation(&catalog.table, 1, &new));
 }
 
 #[test]

@@ -57,6 +57,7 @@ use utoipa_axum::routes;
 
 pub use self::each::take_over_migrations;
 use self::each::{migrations, query};
+pub use self::usage::FIGURES as USAGE_FIGURES;
 
 use self::keyring::{groups, named_tokens, signing_keys};
 use crate::failure::{ErrorBody, Failure, Result};

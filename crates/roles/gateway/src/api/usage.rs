@@ -30,8 +30,8 @@ const PIECES_IN_FLIGHT: usize = 64;
 const SUMS_IN_FLIGHT: usize = 8;
 /// Stands for all the erased databases, whose names are gone. No database can be named so.
 const ERASED: &str = "(erased)";
-/// The columns of CSV. New ones go last.
-const FIGURES: [&str; 12] = [
+/// The columns of CSV, and of the command's table. New ones go last.
+pub const FIGURES: [&str; 12] = [
     "active_ms",
     "cpu_ms",
     "wakes",
