@@ -31,10 +31,6 @@ async fn version(lab: &Lab) -> Value {
     status.expect("the catalog answers")["cluster_version"].take()
 }
 
-fn nodes(lab: &Lab) -> Vec<NodeId> {
-    lab.except(&lab.role("store"))
-}
-
 async fn start_on_this_release(lab: &Lab, nodes: &[NodeId]) {
     lab.cut_power(nodes);
     for &node in nodes {
@@ -46,9 +42,9 @@ async fn start_on_this_release(lab: &Lab, nodes: &[NodeId]) {
 #[test]
 fn a_stopped_cluster_opens_though_its_power_is_cut_as_it_does() {
     play(8, async |Scene { lab, .. }, seed| {
-        start_on_this_release(lab, &nodes(lab)).await;
+        start_on_this_release(lab, &lab.all()).await;
         sleep_ms(seed * seed * 50).await;
-        start_on_this_release(lab, &nodes(lab)).await;
+        start_on_this_release(lab, &lab.all()).await;
     });
 }
 
@@ -56,8 +52,8 @@ fn a_stopped_cluster_opens_though_its_power_is_cut_as_it_does() {
 fn it_opens_without_a_node_that_is_down_and_takes_that_one_in_later() {
     play(2, async |Scene { lab, far, databases, .. }, _| {
         let late = [lab.role("catalog")[0], lab.role("log")[0], lab.role("compute")[0]];
-        lab.cut_power(&nodes(lab));
-        start_on_this_release(lab, &lab.except(&[&late[..], &lab.role("store")].concat())).await;
+        lab.cut_power(&lab.all());
+        start_on_this_release(lab, &lab.except(&late)).await;
         commit(far, &databases[0], 3).await;
         start_on_this_release(lab, &late).await;
     });
@@ -69,7 +65,7 @@ fn an_old_backup_is_rebuilt_at_version_8() {
         backup(lab).await;
         lab.empty_catalog();
         lab.role("catalog").into_iter().for_each(|member| lab.nodes[member].install(false));
-        start_on_this_release(lab, &lab.except(&[lab.role("catalog"), lab.role("store")].concat())).await;
+        start_on_this_release(lab, &lab.except(&lab.role("catalog"))).await;
         rebuild(lab).await;
     });
 }
@@ -84,6 +80,6 @@ fn nodes_that_are_upgraded_beside_a_running_cluster_stay_out_of_it() {
         assert_eq!(version(lab).await, lab.options.older_version);
         let healthy = lab.session.client.through(0).healthy().await.unwrap();
         assert!(early.iter().all(|node| !healthy.contains(&lab.nodes[*node].name)), "{healthy:?}");
-        start_on_this_release(lab, &nodes(lab)).await;
+        start_on_this_release(lab, &lab.all()).await;
     });
 }

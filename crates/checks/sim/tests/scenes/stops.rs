@@ -1,6 +1,6 @@
 //! The stops of embedded replicas, through a catalog that forgets, expiry and changes of token.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewell_faults::client::Client;
 use tidewell_faults::client::local_copy::{LocalCopy, Protocol, history_of};
 use tidewell_faults::lab::Lab;
@@ -10,7 +10,6 @@ use tidewell_testkit::{Database, eventually};
 use crate::forgetful_catalog::{blind_the_witnesses, forget, start, until_it_serves, was_rebuilt};
 use crate::slow_logs::AWAKE;
 use crate::two_histories::{commit_past_the_old_end, commit_what_will_be_lost, lose_it, set_up};
-
 use crate::{api, play_with, play_without_detours};
 
 const ROWS: u64 = 40;

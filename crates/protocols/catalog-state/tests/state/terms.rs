@@ -1,6 +1,6 @@
 //! No term is given out twice, whatever the table has forgotten before a fence.
 
-use tidewell_catalog_state::{Backup, Op, terms};
+use tidewell_catalog_state::{Backup, Op, read, terms};
 use tidewell_core::{DatabaseId, Term};
 use tidewell_wire::catalog::{Command, Refusal};
 use tidewell_wire::rebuild::{LEAP, SALT_MAX, lineage};

@@ -115,7 +115,8 @@ async fn a_signing_key_from_before_version_8_ends_with_the_old_tokens() {
     // Such a key came with no word of its secret.
     let old = Key { id: 1, name: "old".into(), serial: ring.next_serial, ..ring.keys[0].clone() };
     let change = KeyChange::Add(old.into());
-    send_as_gateway(&cluster, tidewell_wire::catalog::Command::ChangeKeyring { team, change }).await;
+    send_as_gateway(&cluster, tidewell_wire::catalog::Command::ChangeKeyring { team: team.name, change })
+        .await;
     assert_eq!(cluster.api().get("keys?team=red").await["keys"].as_array().unwrap().len(), 2);
 
     let admin = rotate(&mut cluster, &["add", "use", "drop", "end-old-tokens"]).await;
