@@ -3,6 +3,7 @@
 - [The compute in layers](compute-layers.md)
 - [The engine in ten crates](engine-split.md)
 - [The fault run, and what it found](fault-run.md)
+- [The last six crates lose their circles](last-circles.md)
 - [A load generator that can be believed](load-generator.md)
 - [The page server, and the other large crates, in layers](page-server-layers.md)
 - [CI in under a quarter of an hour](quick-ci.md)

@@ -36,3 +36,5 @@ It sees imports, and not calls of methods. So a file may still call a method tha
 None of them has a circle now. The check first found 47 in `hrana`, which has none: it took the `super` of an inline module for the crate's root.
 
 **Left.** The list `TANGLED` in the check names the crates that still have a circle. `Node` and `Gateway` each hold every feature's state, as `Server` did, and need the same division. In the gateway, `Transfers`, `Pace` and `Copies` belong in a type of the API's own, and `routing`'s methods of `Gateway` belong above it. In `wire`, the row holds types of modules whose calls carry rows.
+
+Those crates have [since been untangled](last-circles.md).
