@@ -26,7 +26,7 @@ But a cluster of version 6 or 7 may still be on disk, and it must open whole.
 
 ## Why one step is enough
 
-`finalize` has two steps so that no node gets newer data while its folder would still admit an older program. Invariants 1 and 2 give that for each node separately: only a raised folder can be reached. A node that is down is not waited for, because it can come back only by raising its own.
+`finalize` has two steps so that no node gets newer data while its folder would still admit an older program. Invariants 1 and 2 give that for each node separately: only a raised folder can be reached. The raise waits for no node that is down, because that can come back only by raising its own. The restart gate still waits for members and log nodes, as after any power cut.
 
 What remains is version 8's code on version 7's data. Release 0.3.0 had to handle that too: finalize, and cut the power the moment after. Every row, segment and object may then be from before, with no anchor, no receipt on a page server and no secret beside a key.
 Two things differ from that history:

@@ -95,3 +95,14 @@ pub struct Allowance {
     /// What each of its computes may use beyond its last report. All such shares together fit in what is left.
     pub share: Figures,
 }
+
+#[test]
+fn a_month_ends_at_midnight_in_utc() {
+    let at = |text: &str| Timestamp(text.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64);
+    for (time, end) in
+        [("2027-12-31T23:59:59.999Z", "2028-01-01T00:00Z"), ("2028-02-01T00:00Z", "2028-03-01T00:00Z")]
+    {
+        assert_eq!(Month::of(at(time)).end(), at(end));
+    }
+    assert!(Month::of(Timestamp(u64::MAX)).end() > at("9999-01-01T00:00Z"));
+}

@@ -77,14 +77,3 @@ crate::calls! {
     0x01c8: ReadTabs => Answer<Vec<Tab>>, from [Gateway];
     0x01c9: ReadAllowances => Answer<Vec<Option<Allowance>>>, from [Gateway];
 }
-
-#[test]
-fn a_month_ends_at_midnight_in_utc() {
-    let at = |text: &str| Timestamp(text.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64);
-    for (time, end) in
-        [("2027-12-31T23:59:59.999Z", "2028-01-01T00:00Z"), ("2028-02-01T00:00Z", "2028-03-01T00:00Z")]
-    {
-        assert_eq!(Month::of(at(time)).end(), at(end));
-    }
-    assert!(Month::of(Timestamp(u64::MAX)).end() > at("9999-01-01T00:00Z"));
-}

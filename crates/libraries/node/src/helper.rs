@@ -7,8 +7,6 @@
 //! The node's standard input becomes a socket to the helper, and so lasts when the node starts again in place. Each request
 //! is one byte, with a socket of its own for the answer.
 
-use std::env;
-use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
@@ -21,27 +19,23 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Context;
-use nix::sys::signal::{SigSet, Signal};
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::retry_on_intr;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags,
 };
 
-use crate::refuse;
-use crate::store_keys::{KeySource, Provided};
-
-/// The hidden command of `tidewell` that calls [`help`].
+/// The hidden command of `tidewell` that calls [`help`](crate::help).
 pub const HELPER_COMMAND: &str = "help-a-confined-node";
 /// The variable in which the helper finds its errands.
-const ERRANDS: &str = "TIDEWELL_ERRANDS";
+pub(crate) const ERRANDS: &str = "TIDEWELL_ERRANDS";
 /// A request is one of these, or `FIRST_FILE` plus a file's place in the list.
-const KEYS: u8 = 0;
-const NAMELESS_FILE: u8 = 1;
-const FIRST_FILE: u8 = 2;
+pub(crate) const KEYS: u8 = 0;
+pub(crate) const NAMELESS_FILE: u8 = 1;
+pub(crate) const FIRST_FILE: u8 = 2;
 const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
 
-static IN_USE: OnceLock<Errands> = OnceLock::new();
+pub(crate) static IN_USE: OnceLock<Errands> = OnceLock::new();
 
 pub(crate) struct Errands {
     pub runs_a_process: bool,
@@ -71,33 +65,9 @@ impl Errands {
     pub fn use_helper(self) {
         IN_USE.get_or_init(|| self);
     }
-
-    fn run(&self, request: u8, answer: UnixStream) -> anyhow::Result<()> {
-        let file = match request {
-            KEYS if self.runs_a_process => {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                let keys =
-                    runtime.block_on(KeySource::Process.fetch("")).map_err(|error| format!("{error:#}"));
-                return Ok(serde_json::to_writer(answer, &keys)?);
-            }
-            NAMELESS_FILE => tempfile::tempfile_in(&self.own_folder),
-            _ => {
-                let path = request.checked_sub(FIRST_FILE).and_then(|at| self.files.get(usize::from(at)));
-                File::open(path.context("there is no such errand")?)
-            }
-        };
-        Ok(match file {
-            Ok(file) => send(answer.as_fd(), 0, &[file.as_fd()]),
-            Err(error) => send(
-                answer.as_fd(),
-                Errno::from_io_error(&error).unwrap_or(Errno::IO).raw_os_error() as u8,
-                &[],
-            ),
-        }?)
-    }
 }
 
-fn send(socket: BorrowedFd, byte: u8, descriptors: &[BorrowedFd]) -> io::Result<()> {
+pub(crate) fn send(socket: BorrowedFd, byte: u8, descriptors: &[BorrowedFd]) -> io::Result<()> {
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = SendAncillaryBuffer::new(&mut room);
     control.push(SendAncillaryMessage::ScmRights(descriptors));
@@ -107,7 +77,7 @@ fn send(socket: BorrowedFd, byte: u8, descriptors: &[BorrowedFd]) -> io::Result<
     Ok(())
 }
 
-fn receive(socket: BorrowedFd) -> io::Result<(u8, Option<OwnedFd>)> {
+pub(crate) fn receive(socket: BorrowedFd) -> io::Result<(u8, Option<OwnedFd>)> {
     let (mut room, mut byte) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [0]);
     let mut control = RecvAncillaryBuffer::new(&mut room);
     let receive = || {
@@ -124,7 +94,7 @@ fn receive(socket: BorrowedFd) -> io::Result<(u8, Option<OwnedFd>)> {
 }
 
 /// Gives the socket on which the answer comes.
-fn ask(request: u8) -> io::Result<UnixStream> {
+pub(crate) fn ask(request: u8) -> io::Result<UnixStream> {
     let (ours, theirs) = UnixStream::pair()?;
     send(io::stdin().as_fd(), request, &[theirs.as_fd()])?;
     Ok(ours)
@@ -161,41 +131,4 @@ pub fn nameless_file(folder: &Path) -> io::Result<File> {
     or_by_helper(tempfile::tempfile_in(folder), |errands| {
         (errands.own_folder == folder).then_some(NAMELESS_FILE)
     })
-}
-
-/// Gives `None` if no helper runs a `credential_process` for this process.
-pub(crate) async fn ask_for_keys() -> Option<anyhow::Result<Provided>> {
-    IN_USE.get().filter(|errands| errands.runs_a_process)?;
-    let fetch = || anyhow::Ok(serde_json::from_reader::<_, Result<Provided, String>>(ask(KEYS)?)?);
-    match tokio::task::spawn_blocking(fetch).await.expect("a panic ends the process") {
-        Ok(keys) => Some(keys.map_err(anyhow::Error::msg)),
-        Err(error)
-            if error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe) =>
-        {
-            refuse(
-                "the helper that runs the credential_process has ended, and only a new node can start another",
-            )
-        }
-        Err(error) => Some(Err(error.context("the helper that runs the credential_process gives no answer"))),
-    }
-}
-
-/// The helper's whole life.
-pub fn help() -> anyhow::Result<()> {
-    // A supervisor may signal every process of the node, which needs keys while it drains.
-    SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]).thread_block()?;
-    let (runs_a_process, own_folder, files): (_, OsString, Vec<OsString>) =
-        serde_json::from_str(&env::var(ERRANDS)?)?;
-    let files = files.into_iter().map(PathBuf::from).collect();
-    let errands = std::sync::Arc::new(Errands { runs_a_process, own_folder: own_folder.into(), files });
-    let socket = io::stdin().as_fd().try_clone_to_owned()?;
-    // The program inherits this, and mustn't read the node's requests.
-    nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
-    while let Ok((request, answer)) = receive(socket.as_fd()) {
-        if let Some(answer) = answer {
-            let errands = errands.clone();
-            std::thread::spawn(move || errands.run(request, answer.into()));
-        }
-    }
-    Ok(())
 }

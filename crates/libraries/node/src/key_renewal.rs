@@ -41,7 +41,7 @@ impl KeySource {
     async fn renew(self, region: &str, latest: &watch::Sender<Option<Result<Arc<Keys>, String>>>) {
         let mut retry_after = PAUSE_MIN;
         loop {
-            let fetched = match crate::helper::ask_for_keys().await {
+            let fetched = match crate::errands::ask_for_keys().await {
                 Some(fetched) => fetched,
                 None => self.fetch(region).await,
             };

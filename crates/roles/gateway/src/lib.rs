@@ -1,8 +1,8 @@
 //! The gateway: the one address that clients see. It keeps nothing that it can't read again from the catalog.
 //!
 //! `server` accepts connections and sorts requests. `sql` speaks the libSQL protocol, `api` the management calls,
-//! and `console` serves the web pages. `auth` turns a token into a grant. `routing` finds a database's compute,
-//! queues wakes, and decides what may be sent again after a failure.
+//! and `console` serves the web pages. `auth` turns a token into a `grant`. `routing` finds a database's compute and
+//! queues wakes, and `deliver` decides what may be sent again after a failure. All of them share a `gateway`.
 
 mod api;
 mod auth;

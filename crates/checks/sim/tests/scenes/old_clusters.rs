@@ -51,7 +51,8 @@ fn a_stopped_cluster_opens_though_its_power_is_cut_as_it_does() {
 #[test]
 fn it_opens_without_a_node_that_is_down_and_takes_that_one_in_later() {
     play(2, async |Scene { lab, far, databases, .. }, _| {
-        let late = [lab.role("catalog")[0], lab.role("log")[0], lab.role("compute")[0]];
+        // After a power cut the catalog waits for its members and log nodes, at any version.
+        let late = ["gateway", "page", "compute"].map(|role| lab.role(role)[0]);
         lab.cut_power(&lab.all());
         start_on_this_release(lab, &lab.except(&late)).await;
         commit(far, &databases[0], 3).await;

@@ -1,10 +1,9 @@
-//! Getting a request to the compute that holds its database, through wakes and fail-overs.
+//! Finds the compute that holds a database, for [`crate::deliver`] to get a request there.
 //!
 //! `routes` remembers where databases are and merges lookups. `admission` queues or refuses wakes,
 //! and `peeks` finds out which requests are wakes.
-//! `peers` makes calls and notices a compute that has stopped answering. `deliver` joins them, and holds
-//! the rules for trying again. `second_try` sends a late wake to another compute. `outlook` keeps what a write
-//! needs in order to be sent again.
+//! `peers` makes calls and notices a compute that has stopped answering. `outlook` keeps what a write needs in order to
+//! be sent again.
 
 mod admission;
 mod backoff;

@@ -1,15 +1,14 @@
 //! What rests on a secret or an admin's token ends with it.
 
-use tidewell_node::RoleCredentials;
-use tidewell_wire::fleet::Role;
-use tidewell_wire::keyring::{Key, KeyChange, ReadKeyringUnder};
-
-use crate::roles::{link_as, send_as_gateway};
 use serde_json::{Value, json};
+use tidewell_node::RoleCredentials;
 use tidewell_testkit::{Api, Cluster, eventually};
+use tidewell_wire::fleet::Role;
+use tidewell_wire::keyring::{Key, KeyChange, Kind, ReadKeyringUnder};
 
 use super::team_names::status;
 use super::{granted, team};
+use crate::roles::{link_as, send_as_gateway};
 use crate::{start, succeeds};
 
 const PUBLIC_KEY: &str = "-----BEGIN PUBLIC KEY-----
@@ -113,7 +112,12 @@ async fn a_signing_key_from_before_version_8_ends_with_the_old_tokens() {
     let read = ReadKeyringUnder { team: "red".into(), accepted: credentials.signing_fingerprints() };
     let (team, ring) = link.call(&read).await.unwrap().unwrap().unwrap();
     // Such a key came with no word of its secret.
-    let old = Key { id: 1, name: "old".into(), serial: ring.next_serial, ..ring.keys[0].clone() };
+    let old = Key {
+        id: 1,
+        name: "old".into(),
+        serial: ring.next_serial,
+        ..ring.find(Kind::Signer, "login").unwrap().clone()
+    };
     let change = KeyChange::Add(old.into());
     send_as_gateway(&cluster, tidewell_wire::catalog::Command::ChangeKeyring { team: team.name, change })
         .await;

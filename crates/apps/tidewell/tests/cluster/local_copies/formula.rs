@@ -10,7 +10,7 @@ use crate::roles::send_as_gateway;
 
 async fn go_on(has_new_token: bool) {
     let mut shop = Shop::open().await;
-    let position = Position(shop.add(40, "zeroblob(3000)").await);
+    let position = Position(shop.add(40, "format('%.3000c', 'x')").await);
     // This is all that a gateway recorded of such replicas.
     let database = shop.api.show("shop").await["id"].as_str().unwrap().parse().unwrap();
     let history = Row::new(database, "shop".into()).history();
