@@ -107,7 +107,7 @@ enum Command {
 impl Cli {
     /// Runs the command. A wrong or missing answer is in the report; see [`Report::verdict`].
     pub async fn run(self) -> Result<Arc<Report>> {
-        let report = Arc::new(Report::new(self.json.is_some()));
+        let report = Arc::new(Report::new(self.json.clone()));
         let mut terminate = signal(SignalKind::terminate())?;
         // Dropping the run stops whatever it started and puts the store's faults back.
         tokio::select! {
@@ -117,9 +117,7 @@ impl Cli {
             _ = terminate.recv() => Err(anyhow!("terminated")),
         }
         .unwrap_or_else(|error| report.fail(&error));
-        if let Some(path) = &self.json {
-            report.save(path).with_context(|| format!("writing {}", path.display()))?;
-        }
+        report.save()?;
         Ok(report)
     }
 

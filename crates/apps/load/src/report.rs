@@ -1,6 +1,12 @@
 //! What a run found: histograms of waits, single figures, and failures. Reports of shards can be merged.
 
-use std::{collections::BTreeMap, fmt, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use hdrhistogram::Histogram;
@@ -100,17 +106,17 @@ pub struct Report {
     waits: Mutex<BTreeMap<String, Waits>>,
     findings: Mutex<Findings>,
     timelines: Mutex<BTreeMap<String, Arc<Mutex<Timeline>>>>,
-    /// Whether waits get timelines, which cost the generator some time.
-    timed: bool,
+    /// Where it is saved. Only then do waits get timelines, which cost the generator some time.
+    file: Option<PathBuf>,
 }
 
 impl Report {
-    pub fn new(timed: bool) -> Self {
-        Self { timed, ..Self::default() }
+    pub fn new(file: Option<PathBuf>) -> Self {
+        Self { file, ..Self::default() }
     }
 
     pub fn waits(&self, name: &str) -> Waits {
-        let new = || Waits(Waits::default().0, self.timed.then(|| self.timeline(name)));
+        let new = || Waits(Waits::default().0, self.file.is_some().then(|| self.timeline(name)));
         self.waits.lock().entry(name.to_owned()).or_insert_with(new).clone()
     }
 
@@ -191,12 +197,15 @@ impl Report {
         Ok(())
     }
 
-    pub fn save(&self, path: &Path) -> Result<()> {
+    /// Writes what it has so far to its file, if it has one.
+    pub fn save(&self) -> Result<()> {
+        let Some(path) = &self.file else { return Ok(()) };
         let waits = self.waits.lock().iter().map(|(name, waits)| (name.clone(), waits.buckets())).collect();
         let timelines =
             self.timelines.lock().iter().map(|(name, line)| (name.clone(), line.lock().clone())).collect();
         let file = File { version: FILE_VERSION, findings: self.findings.lock().clone(), waits, timelines };
-        Ok(std::fs::write(path, serde_json::to_vec(&file)?)?)
+        std::fs::write(path, serde_json::to_vec(&file)?)
+            .with_context(|| format!("writing {}", path.display()))
     }
 
     pub fn merge(&self, path: &Path) -> Result<()> {

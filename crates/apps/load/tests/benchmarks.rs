@@ -270,7 +270,13 @@ async fn a_peak_passes_a_right_server_and_catches_a_lost_commit() {
     let complaints = load(&mock, &format!("{peak} calm")).await.unwrap_err();
     assert!(complaints.contains("checking ledger-"), "{complaints}");
     let complaints = load(&mock, &format!("{peak} killed")).await.unwrap_err();
-    assert!(complaints.contains("--peak-at to lose it yourself"), "{complaints}");
+    assert!(complaints.contains("--by-hand to lose it yourself"), "{complaints}");
+
+    let surging = peak.replace("--wakes 20", "--wakes 10 --cold-every 1 --surges 1,2 --by-hand");
+    let figures = load(&*Mock::start(Flaw::None).await, &format!("{surging} calm,calm")).await.unwrap();
+    for line in ["calm, first answer: n 10 ", "calm 2, first answer: n 20 "] {
+        assert!(figures.contains(line) && !figures.contains("idle key"), "{line} is not in {figures}");
+    }
 }
 
 #[tokio::test]

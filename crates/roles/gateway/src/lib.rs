@@ -18,6 +18,7 @@ mod metrics;
 mod names;
 mod options;
 mod pace;
+mod phases;
 mod places;
 mod recorder;
 mod routing;

@@ -6,6 +6,7 @@ use prometheus_client::metrics::family::Family;
 use tidewell_node::metrics::{self, Counter, Gauge, Histogram, RecentTimes};
 
 use crate::failure::Failure;
+use crate::phases::Phases;
 
 const RECENT_WAKES_MAX: usize = 1024;
 const RECENT: Duration = Duration::from_secs(60);
@@ -21,6 +22,7 @@ pub struct Metrics {
     pub wakes_running: Gauge,
     pub wakes_waiting: Gauge,
     pub wakes: RecentTimes,
+    pub phases: Phases,
     failures: Family<[(&'static str, String); 1], Counter>,
 }
 
@@ -55,6 +57,7 @@ impl Metrics {
             wakes_running: registry.gauge("gateway_wakes_running", "Wakes under way"),
             wakes_waiting: registry.gauge("gateway_wakes_waiting", "Wakes that wait their turn"),
             failures: registry.register("gateway_failures", "Failed requests, by code", Family::default()),
+            phases: Phases::new(registry),
             wakes: RecentTimes::new(
                 registry.seconds(
                     "gateway_wake_seconds",

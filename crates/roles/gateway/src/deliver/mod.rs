@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Either;
-use tidewell_core::activity::RequestId;
+use tidewell_core::activity::{Cost, RequestId};
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_hrana::{Manner, code};
 use tidewell_net::{CallError, Link};
@@ -77,9 +77,9 @@ pub trait Errand: Sync {
     /// The client went away after `call` was sent.
     fn abandoned(&self, _compute: &NodeName, _call: &Self::Call, _reply: Pending<Self::Call>) {}
 
-    /// The part of an answer's delay that its own SQL caused.
-    fn tenants_time(_answer: &Self::Answer) -> Duration {
-        Duration::ZERO
+    /// What an answer's SQL took.
+    fn cost(_answer: &Self::Answer) -> Cost {
+        Cost::default()
     }
 
     /// How long it is worth holding, if less than usual.
@@ -287,7 +287,7 @@ impl Gateway {
         }
         flight.land();
         if let Ok((answer, _)) = &attempt {
-            flight.time(E::tenants_time(answer));
+            flight.time(&E::cost(answer));
         }
         if self.is_superseded(to, errand, route, &attempt).await { Err(Miss::Moved) } else { attempt }
     }

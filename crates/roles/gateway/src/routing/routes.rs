@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use tidewell_core::activity::Cost;
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_node::Node;
 use tidewell_wire::catalog::{self, Answer, CatalogError, Placement};
@@ -76,6 +77,8 @@ pub struct Flight {
     routes: Arc<Routes>,
     key: Key,
     started: Instant,
+    /// How long the wake queue and the catalog took.
+    placed_after: OnceLock<Duration>,
     /// `None` if the request that asked was turned away.
     found: OnceCell<Option<(Placement, Arc<Route>)>>,
     /// Held while it wakes a database.
@@ -228,11 +231,12 @@ impl Routes {
     fn flight(self: &Arc<Self>, key: Key) -> Arc<Flight> {
         let mut flights = self.flights.lock();
         flights.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (found, turn, is_untimed_wake) = Default::default();
+            let (placed_after, found, turn, is_untimed_wake) = Default::default();
             let flight = Arc::new(Flight {
                 routes: self.clone(),
                 key: key.clone(),
                 started: Instant::now(),
+                placed_after,
                 found,
                 turn,
                 is_untimed_wake,
@@ -282,6 +286,7 @@ impl Routes {
         if placement.row.extras.awaits_upload {
             return Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"));
         }
+        flight.placed_after.set(flight.started.elapsed()).ok();
         *flight.turn.lock() =
             turn.filter(|_| is_idle(&placement.row)).map(|turn| turn.assigned_to(&placement.row.team));
         Ok((placement, route))
@@ -367,10 +372,12 @@ impl Flight {
             .expect("a flight is handed out once it has found its compute")
     }
 
-    /// Records a wake's first answer, less the time that the tenant's SQL took.
-    pub fn time(&self, tenants_time: Duration) {
+    /// Records a wake's first answer, whose SQL had this cost.
+    pub fn time(&self, cost: &Cost) {
         if self.is_untimed_wake.swap(false, Relaxed) {
-            self.routes.metrics.wakes.observe(self.started.elapsed().saturating_sub(tenants_time));
+            let (metrics, took) = (&self.routes.metrics, self.started.elapsed());
+            metrics.wakes.observe(took.saturating_sub(Duration::from_micros(cost.cpu_us + cost.lock_us)));
+            metrics.phases.note_wake(took, self.placed_after.get().copied().unwrap_or_default(), cost);
         }
     }
 

@@ -8,6 +8,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
+use tidewell_core::activity::Cost;
 use tidewell_core::activity::RequestId;
 use tidewell_core::{NodeName, Position};
 use tidewell_hrana::{Manner, PipelineRequest, StreamRequest, to_json};
@@ -247,8 +248,8 @@ impl Errand for Forwarding<'_> {
         }));
     }
 
-    fn tenants_time(SqlAnswer { spent, .. }: &SqlAnswer) -> Duration {
-        Duration::from_micros(spent.cost.cpu_us + spent.cost.lock_us)
+    fn cost(answer: &SqlAnswer) -> Cost {
+        answer.spent.cost
     }
 
     fn hold_time_max(&self) -> Duration {

@@ -10,6 +10,7 @@ use tidewell_wire::activity::{KeepSlowRequest, ReadStoreReads, SlowRequest};
 use tokio::time::timeout;
 
 use crate::gateway::Gateway;
+use crate::phases;
 use crate::routing::Destination;
 
 const SLOW: Duration = Duration::from_secs(1);
@@ -17,7 +18,7 @@ const STORE_READS_MAX: usize = 100;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 
 impl Gateway {
-    /// Traces a request that has just ended, if it was slow. `outcome` is its compute's account, or its failure's code.
+    /// Accounts for a request that has just ended, and traces it if it was slow. `outcome` is its compute's account, or its failure's code.
     pub(super) fn note_if_slow(
         self: &Arc<Self>,
         (id, started): (RequestId, Instant),
@@ -25,6 +26,12 @@ impl Gateway {
         outcome: Result<(&NodeName, &Spent), &str>,
     ) {
         let took = started.elapsed();
+        if took < phases::COUNTED_FROM {
+            return;
+        }
+        if let Ok((_, spent)) = outcome {
+            self.metrics.phases.note_request(took, &spent.cost);
+        }
         if took < SLOW {
             return;
         }

@@ -36,15 +36,13 @@ const REQUESTS: [Request; 3] = [Request::Key, Request::Index, Request::Transacti
 /// Each application has had an import's day, an ordinary one and a returning user's before its first measured day.
 const EARLIER_DAYS: usize = 3;
 const PAUSE: Duration = Duration::from_millis(1500);
-/// One wake in so many is fully cold.
-const COLD_EVERY: usize = 10;
 const HOT_CHECKS_AT_ONCE: usize = 8;
 const LOOK_BEFORE_PEAK: Duration = Duration::from_secs(2);
 
 pub struct Fleet<'a> {
     options: &'a Options,
     bench: &'a Bench,
-    /// The members of the population that every storm wakes.
+    /// The members of the population that storms wake. A smaller storm wakes the first of them.
     sleepers: Vec<usize>,
     tenants: Vec<Arc<Tenant>>,
     writers: Crowd,
@@ -144,11 +142,12 @@ impl<'a> Fleet<'a> {
 
         let mut sleepers = Vec::from_iter(bench.plan.shard.members(population.count));
         bench.rng().shuffle(&mut sleepers);
-        let others = sleepers.split_off(options.members(bench, options.wakes - options.sessions).len());
+        let others = sleepers.split_off(options.members(bench, options.visits_max()).len());
         bench.say("evicting the databases that stay asleep, and playing the applications' first days");
         let fast = bench.fast_store().await?;
         let others = others
             .into_iter()
+            .filter(|_| !options.made)
             .map(|number| population.member(number).0)
             .chain(admin.names("template-").await?);
         for_each(others, SET_UP_WIDTH, async |name| admin.suspend(&name, true).await).await?;
@@ -173,9 +172,10 @@ impl<'a> Fleet<'a> {
         let Self { options, bench, .. } = *self;
         let (admin, rng, day) = (&bench.cluster.admin, &mut bench.rng(), EARLIER_DAYS + turn);
         rng.seed(mix(rng.get_seed() ^ turn as u64));
-        let is_cold = (turn..).map(|number| number % COLD_EVERY == COLD_EVERY - 1);
+        let is_cold = (turn as u64 + 1..).map(|number| number.is_multiple_of(options.cold_every));
+        let sleepers = &self.sleepers[..options.members(bench, options.visits(turn)).len()];
         let draw = |(&number, request)| Visit::draw(bench, &options.population, number, request, rng);
-        let visits = self.sleepers.iter().zip(REQUESTS.into_iter().cycle()).map(draw).zip(is_cold.clone());
+        let visits = sleepers.iter().zip(REQUESTS.into_iter().cycle()).map(draw).zip(is_cold.clone());
         let storm = Storm {
             visits: visits.collect(),
             tenants: self.tenants.iter().cloned().zip(is_cold).collect(),

@@ -9,7 +9,7 @@ mod zone;
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde_json::json;
 use tokio::time::sleep;
@@ -41,10 +41,13 @@ pub struct Options {
     population: Population,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "calm,stall,killed,paused,resumed")]
     phases: Vec<Phase>,
+    /// For each phase in turn, how many times the usual wakes it has, apart from sessions [default: 1]
+    #[arg(long, value_delimiter = ',', value_parser = positive())]
+    surges: Vec<u64>,
     /// How many storage machines' shares of the brief to send. The next four counts are for each share
     #[arg(long, default_value_t = 1, value_parser = positive())]
     shares: u64,
-    /// Wakes in each storm, of which a tenth are fully cold
+    /// Wakes in each storm
     #[arg(long, default_value_t = 100)]
     wakes: usize,
     /// How many of those are a new user's whole session
@@ -56,6 +59,9 @@ pub struct Options {
     /// Databases that are each sent 2 MB/s
     #[arg(long, default_value_t = 10)]
     hot: usize,
+    /// One wake in so many is fully cold, and the others are idle
+    #[arg(long, default_value_t = 10, value_parser = positive())]
+    cold_every: u64,
     /// The size of each session's database, in MiB
     #[arg(long, default_value_t = 8192, value_parser = positive())]
     session_mb: u64,
@@ -74,9 +80,12 @@ pub struct Options {
     /// The length of the storm in the phase `stall`. Uploads go on for its last third, if not before
     #[arg(long, default_value = "300", value_parser = seconds)]
     stall_seconds: Duration,
-    /// Have the only phase's storm peak at this Unix time, and leave its zone's fault to you, on other machines
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    peak_at: Option<Duration>,
+    /// Leave each zone's fault to you, on other machines. Each phase first prints the Unix time of its peak
+    #[arg(long)]
+    by_hand: bool,
+    /// The population exists, and those of it that don't wake may stay as they are
+    #[arg(long)]
+    made: bool,
     /// Import the templates, make the population and stop
     #[arg(long)]
     set_up_only: bool,
@@ -92,20 +101,36 @@ impl Options {
         bench.plan.shard.members(each * self.shares as usize)
     }
 
+    /// For each share, the wakes in a phase that are not sessions.
+    fn visits(&self, turn: usize) -> usize {
+        (self.wakes - self.sessions) * self.surges.get(turn).map_or(1, |surge| *surge as usize)
+    }
+
+    fn visits_max(&self) -> usize {
+        (0..self.phases.len()).map(|turn| self.visits(turn)).max().unwrap_or(0)
+    }
+
+    /// One that comes again has its number too.
+    fn name(&self, turn: usize) -> String {
+        let value = self.phases[turn].to_possible_value().expect("every phase has a name");
+        match self.phases[..turn].iter().filter(|earlier| **earlier == self.phases[turn]).count() {
+            0 => value.get_name().to_owned(),
+            earlier => format!("{} {}", value.get_name(), earlier + 1),
+        }
+    }
+
     fn validate(&self, bench: &Bench) -> Result<()> {
         ensure!(self.sessions <= self.wakes, "--sessions are among --wakes, so they can't be more");
-        let needed = (self.wakes - self.sessions) * self.shares as usize;
+        let needed = self.visits_max() * self.shares as usize;
         ensure!(self.population.count >= needed, "--population must be at least {needed}");
         let loses_a_zone = self.phases.iter().any(|phase| ![Phase::Calm, Phase::Stall].contains(phase));
-        match self.peak_at {
-            Some(_) => ensure!(self.phases.len() == 1, "--peak-at is for one phase: give one of --phases"),
-            None => ensure!(
-                !loses_a_zone || self.set_up_only || bench.cluster.is_own() && bench.plan.shard.count == 1,
-                "give --tidewell to have a zone lost on this machine, or --peak-at to lose it yourself"
-            ),
-        }
+        let can_lose_it = self.by_hand || bench.cluster.is_own() && bench.plan.shard.count == 1;
+        ensure!(
+            !loses_a_zone || self.set_up_only || can_lose_it,
+            "give --tidewell to have a zone lost on this machine, or --by-hand to lose it yourself"
+        );
         let earlier = [None].into_iter().chain(self.phases.iter().map(Some));
-        for (before, phase) in earlier.zip(&self.phases).filter(|_| self.peak_at.is_none()) {
+        for (before, phase) in earlier.zip(&self.phases) {
             ensure!(*phase != Phase::Resumed || before == Some(&Phase::Paused), "resumed must follow paused");
         }
         Ok(())
@@ -115,35 +140,32 @@ impl Options {
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     options.validate(bench)?;
     let _balancer = bench.cluster.watch_gateways();
-    options.population.ensure(bench).await?;
+    if !options.made {
+        options.population.ensure(bench).await?;
+    }
     let Some(fleet) = Fleet::create(options, bench).await? else { return Ok(()) };
     let mut lost = None;
     for (turn, &phase) in options.phases.iter().enumerate() {
         if phase != Phase::Resumed {
             drop(lost.take());
-        }
-        if lost.is_none() && options.peak_at.is_none() {
+            bench.say("waiting until every node is healthy");
             heal(bench).await?;
         }
-        let name = phase.to_possible_value().expect("every phase has a name").get_name().to_owned();
+        let name = options.name(turn);
         let storm = fleet.sleep(&name, turn, lost.is_none()).await?;
         bench.meet().await?;
 
         let length = if phase == Phase::Stall { options.stall_seconds } else { options.seconds };
         let (periods, link) =
             (Periods::new(&name, phase, options.warm_up, length), cap_link(options, bench).await?);
-        if let Some(peak_at) = options.peak_at {
-            bench.say("ready");
-            let wait = (SystemTime::UNIX_EPOCH + peak_at - periods.peak()).duration_since(SystemTime::now());
-            sleep(wait.context("too late for the peak: give a later --peak-at")?).await;
-        }
-        bench.say(format!("{name}: warming up, and then a storm"));
+        let peak_at = (SystemTime::UNIX_EPOCH.elapsed()? + periods.peak()).as_secs_f64();
+        bench.say(format!("{name}: warming up, and then a storm that peaks at {peak_at:.2}"));
         let fault = async {
             sleep(options.warm_up).await;
             match phase {
                 Phase::Stall => return stall::stop_uploads(bench, &fleet, length * 2 / 3).await,
                 Phase::Calm => return Ok(()),
-                _ if options.peak_at.is_some() => return Ok(()),
+                _ if options.by_hand => return Ok(()),
                 _ => sleep(length / 2).await,
             }
             lost = match phase {
@@ -155,6 +177,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         tokio::try_join!(fleet.work(&storm, &periods), fault)?;
         drop(link);
         periods.summarize(bench);
+        bench.report.save()?;
 
         bench.meet().await?;
         bench.say(format!("{name}: checking every commit from cold"));
