@@ -100,6 +100,14 @@ impl Bench {
         if self.plan.shard.count > 1 {
             return Ok(FaultsGuard::default());
         }
+        self.fast_store_for_all().await
+    }
+
+    /// The first shard does that for all, which must then not be measuring.
+    async fn fast_store_for_all(&self) -> Result<FaultsGuard> {
+        if self.plan.shard.index > 0 {
+            return Ok(FaultsGuard::default());
+        }
         self.cluster.store.with_faults(json!({"latency_ms": [0, 0], "error_rate": 0.0})).await
     }
 

@@ -140,6 +140,7 @@ impl Options {
 pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     options.validate(bench)?;
     let _balancer = bench.cluster.watch_gateways();
+    let mut fast = bench.fast_store_for_all().await?;
     if !options.made {
         options.population.ensure(bench).await?;
     }
@@ -153,6 +154,8 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         }
         let name = options.name(turn);
         let storm = fleet.sleep(&name, turn, lost.is_none()).await?;
+        bench.meet().await?;
+        drop(fast);
         bench.meet().await?;
 
         let length = if phase == Phase::Stall { options.stall_seconds } else { options.seconds };
@@ -180,6 +183,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         bench.report.save()?;
 
         bench.meet().await?;
+        fast = bench.fast_store_for_all().await?;
         bench.say(format!("{name}: checking every commit from cold"));
         fleet.check(&storm).await?;
         bench.meet().await?;
