@@ -31,3 +31,4 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The peak on one machine](the-peak-on-one-machine.md)
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
+- [Where the time goes](where-the-time-goes.md)

@@ -7,3 +7,120 @@
 3. Do three storage machines that each carry their whole share of the brief keep the goals of `peak`, in all its phases? Do nine carry three times as much?
 
 One machine can answer none of them, since its nodes share their cores, their disk and a network that costs nothing.
+
+## At full count
+
+375 virtual machines with 1,052 AMD EPYC cores were in three zones, with TLS between nodes. The build was b24ee4d9 with [the gateways' phase counters](../../docs/monitoring.md#where-the-time-goes), in the `optimized` profile.
+Each machine sampled its kernel's counters and its nodes' metrics every 2 s. Every figure in this section is from one run, measured at full count.
+
+| role | machines |
+| --- | --- |
+| log node and page server | 300 of 2 cores |
+| gateway and compute | 30 of 8 cores |
+| catalog | 3 of 8 cores |
+| stand-in store, outside the zones | 32 of 4 cores |
+| generator | 10 of 6 cores, each with a gateway in every zone |
+
+```sh
+tidewell-load --connections 15000 peak --streamed --compressibility 32 --schemas shop,wiki --sizes-mb 1024:30,3072:35,10240:28:wiki,51200:7:wiki \
+    --population 120000 --made --by-hand --cold-every 1 --shares 100 --wakes 300 --sessions 3 --writers 200 --hot 0 --session-mb 1024 \
+    --warm-up 20 --phases calm,calm,paused --surges 1,4,2 --run NAME --shard I/10       # and once with --writers 197 --hot 3 --hot-mb 1024 --warm-up 40
+```
+
+| of the brief | reached |
+| --- | --- |
+| 400,000 databases of 1 to 50 GiB | all, as copies that share their bytes on the stores' disks. The storms drew from 120,000 of them |
+| 30,000 wakes in a minute, and 20,000 writers | all. 300 of the wakes were whole sessions, on applications of 1 GiB |
+| 3,000 hot writers | **300, in one run, on tables of 1 GiB.** All of them would need 300 such computes, which is more cores than could be had |
+| footholds | **none: the disk tiers were off, and every wake was fully cold.** A server's 100 woken databases need 52 GB for them, and its disk had 25 |
+
+These machines are slow in two ways of their own. Their hosts withheld up to half of their CPU time. And their traffic passes through tunnels: a round trip took 2 ms at best, and between ten quiet pairs its median was 2.0 to 5.2 ms and its p99 4.5 to 37. A sync took 0.15 ms.
+
+### The time, beside the limit
+
+Waits are in ms, as the generators saw them. The loop is open, so the job takes its minute unless it falls behind. All ten generators had their last answer in the storm's last second.
+
+| | limit, p50 / p99 | how it is counted | p50 / p99 / longest | times the limit | beside 300 hot writers |
+| --- | --- | --- | --- | --- | --- |
+| a cold wake | 275 / 490 | two rounds of the store, each the quicker of two draws from 50 to 300, and seven round trips of 2 | 393 / 728 / 1,598 | 1.4 / 1.5 | 401 / 914 / 2,208 |
+| a cold first page | 340 / 555 | a wake that brings every page, and eleven more statements of three round trips | 1,293 / 4,891 / 7,205 | **3.8 / 8.8** | 1,419 / 4,176 / 4,637 |
+| a commit | 6.3 | three round trips, a sync, and 0.1 of SQL | 10.6 / 53 / 753 | 1.7 / **8.4** | 17 / 175 / 1,903 |
+| a hot commit | 10 | the same, with 3.5 of SQL | | 2.7 / **80** | 27 / 799 / 6,947 |
+
+Size hardly matters: the p99 of a row by its key was 682 at 1 GiB and 764 at 50. With the round trip that was measured, 3.3 ms, a commit's limit is 10.2, which the typical one meets.
+
+**The last column is of seven generators in ten.** Each had to send 105 MB/s through its tunnel, and the hosts of the other three withheld up to 4 of their 6 cores. Those fell up to 82 s behind, on their own side of the gateways, which held no request for over 13 s.
+All ten together had p99s of 17 s for wakes, 22 s for commits and 71 s for hot commits, and 92% of the hot rows committed. No answer was wrong in any run, and every acknowledged commit was read back from cold.
+
+### One request's phases
+
+These are the means of the requests in one band of waits, in ms, from all gateways. They leave out the client's own round trip. *Typical* is the band with the median, and *slowest* is the band in which the slowest 1% begin, or a later one.
+
+| request | band, and its share | route | start, hops and queues | SQL | pages | lock | log |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| wake, typical | 205 to 410, 55% | 11 | 158 | 0.4 | 159 | 0 | 1.5 |
+| wake, slowest | 410 to 819, 39% | 22 | 237 | 0.5 | 228 | 0 | 2.6 |
+| | over 819, 0.3% | 50 | 498 | 0.5 | 350 | 0 | 4.3 |
+| a session's later statement, slowest | over 819, 49 of them | | 40 | 1.3 | 1,120 | 0 | 0 |
+| commit, typical | 6.4 to 13, 40% | | 2.9 | 0.1 | 0 | 0 | 6.1 |
+| commit, slowest | 26 to 51, 2.6% | | 17 | 0.2 | 0 | 0 | 17 |
+| | 51 to 102, 0.4% | | 42 | 0.2 | 0 | 0.2 | 25 |
+| | 205 to 410, 0.02% | | 222 | 0.5 | 0 | 4.6 | 37 |
+| hot commit, typical | 13 to 26, 48% | | 7.9 | 3.5 | 0 | 0.1 | 6.9 |
+| hot commit, slowest | 205 to 410, 0.8% | | 73 | 8.3 | 34 | 124 | 48 |
+| | 1,638 to 3,277, 0.08% | | 118 | 6.7 | 1,762 | 365 | 13 |
+
+A wake's start waits for the head, which is the store's first round, and for the catalog's command beside it. Its pages are the second round. A first page is a wake and then such later statements.
+
+### Across machines
+
+No machine finishes a phase of an open loop before another, so these are each machine's mean for a phase, in ms, in the run without hot writers.
+
+| phase | p50 / p99 of all | half of the machines | 90% | the last | why the last was last |
+| --- | --- | --- | --- | --- | --- |
+| a catalog's command | 21 / 184 | | | | one leader. Its mean was 11 while its host withheld one core, and 30 to 90 at the peak, with 3.5 withheld |
+| a compute's start | 114 / 378 | 111 | 120 | 129 | hardly slower |
+| a page server's read | 63 / 600 | 91 | 107 | 179 | its host withheld 41% of its CPU |
+| a log node's sync | 0.37 / 5.2 | 0.49 | 1.06 | 2.05 | the same, at 42%. Across the 300, a sync's time follows withheld time with a correlation of 0.95 |
+| a page server's upload | 302 / 861 | 316 | 357 | 438 | its host withheld 27% |
+| a gateway's whole wake | 370 / 812 | 390 | 398 | 406 | hardly slower |
+
+The percentiles of all are read from buckets that double, so they are rough.
+
+### What the machines did
+
+These are the shares of the median machine's CPU time during the storm, in %, and the 90th in brackets. The kernel's share is mostly sending, since it includes the tunnel's packets. The columns are medians by themselves, so they needn't add up.
+
+| | computing | kernel and sending | waiting for disk | withheld | idle | MB/s in / out | disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| storage | 6 (7) | 17 (20) | 1 (2) | 6 (22) | 70 | 4.5 / 0.4 | 6 (10) |
+| beside hot writers | 9 (12) | 19 (23) | 2 (2) | 5 (17) | 65 | 10 / 5.5 | 8 (12) |
+| gateway and compute | 7 (9) | 15 (16) | 0 | 9 (24) | 70 | 3.0 / 2.1 | 4 (7) |
+| beside hot writers | 23 (31) | 21 (24) | 0 | 12 (35) | 45 | 80 / 94 | 6 (14) |
+| the catalog's leader | 11 | 19 | 1 | 28 | 42 | 1.6 / 6.1 | 15 |
+| store | 2 (2) | 9 (11) | 0 | 7 (19) | 84 | 1.0 / 45 | 4 (6) |
+
+**The machines mostly waited:** wakes for the store, and commits for the network. SQL is a thousandth of a wake, and a hundredth of a commit.
+
+- **Wakes** are within twice their limit. The slowest drew badly in both rounds.
+- **First pages** are not. Their slow statements spend over 95% of their time waiting for pages. [Footholds](../../docs/homes.md) exist for that, and were off.
+- **Commits'** tail is half in the log's round trip and half in the other hops, as the bare network's own p99 would have it. Syncs are a small part. The few of over 200 ms waited outside any phase that is counted, as a commit does while its database moves.
+- **Hot commits'** tail is writers that miss pages in the middle of the run, and the commits that queue behind those for the lock. The balancer moved 7 databases a second between page servers, and 29 between computes, with no fault. I didn't trace a slow writer to its move.
+
+### Past the brief
+
+| | wakes | commits | first pages |
+| --- | --- | --- | --- |
+| 30,000 wakes, as above | 393 / 728 / 1,598 | 10.6 / 53 / 753 | 1,293 / 4,891 / 7,205 |
+| 119,100 wakes | 439 / **2,193** / 10,109 | 13 / 85 / 2,191 | 1,495 / 4,045 / 4,858 |
+| 59,700 wakes, those due before the leader's zone was paused | 367 / 2,251 / **11,403** | 13 / 57 / 4,379 | 1,446 / 6,275 / 8,294 |
+| those due in the 30 s after it | 530 / **2,273** / 4,444 | 17 / 2,654 / 4,903 | 1,686 / 5,685 / 5,710 |
+
+**Four times the brief's peak holds, but what follows it does not.** At 4,000 wakes a second the p99 was still 733, and the stores sent 6.8 GB/s. The p99 of 3 s came 20 to 30 s later, at a third of that rate.
+By then the storm's own databases were being suspended and uploaded, and that gave the catalog 6,000 to 7,000 commands a second. Their mean wait rose from 20 ms to 500, and a slow wake's route from 30 ms to 500.
+
+The leader's process used 2.4 cores, and its tunnel 0.7, while its host withheld 3. No function had a tenth of its profile, and no thread was full. It changed three times in 8 s, twice because it found its own links slow.
+Both times it handed over to the other member with the lower number, whose host withheld as much, while the third member's withheld almost nothing. The longest wakes waited 5 s for pages, which I didn't trace.
+
+**A zone's loss at twice the brief's storm is also the leader's.** A member led after 0.5 s, and answered 9,000 to 11,000 commands a second for the next 10 s, each in about 200 ms. A slow commit spent 98% of its time waiting for its take-over.
+One wake that was under way at the loss took 11.4 s, and I don't know why. The next longest took 4.9.
