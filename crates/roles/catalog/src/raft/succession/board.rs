@@ -108,8 +108,11 @@ impl Board {
         let pulses = self.others.iter().filter_map(|(id, other)| Some((*id, other.pulse.as_ref()?)));
         let pulses = pulses.filter(|(id, pulse)| is_fresh(*id) && pulse.vote == own.vote);
         let decided = if own.vote.leader_id.node_id == me {
-            let mut heirs = pulses.filter(|(_, pulse)| pulse.may_lead);
-            heirs.find_map(|(to, heir)| Some(Move::HandOver { to, reason: self.shortcoming(own, heir)? }))
+            let mut heirs = Vec::from_iter(pulses.filter(|(_, pulse)| pulse.may_lead));
+            heirs.sort_by_key(|(_, heir)| heir.majority.most + heir.sync.most);
+            heirs
+                .into_iter()
+                .find_map(|(to, heir)| Some(Move::HandOver { to, reason: self.shortcoming(own, heir)? }))
         } else {
             let agreeing: Vec<_> =
                 pulses.filter(|(_, pulse)| pulse.leader_silence >= SILENT_TICKS - 1).collect();
@@ -201,6 +204,11 @@ mod tests {
         assert_eq!(first_move(1, bad_disk.clone(), &[(2, &bad_disk), (3, &bad_links)], MS), None);
         assert_eq!(
             first_move(1, bad_links.clone(), &[(2, &bad_disk), (3, &sound)], MS),
+            to_third("its links are slow")
+        );
+        let fair = Pulse { majority: slow(20), ..pulse(1) };
+        assert_eq!(
+            first_move(1, bad_links.clone(), &[(2, &fair), (3, &sound)], MS),
             to_third("its links are slow")
         );
         assert_eq!(first_move(1, bad_links, &[(2, &sound), (3, &sound)], 40 * MS), None, "it is only busy");
