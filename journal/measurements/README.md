@@ -12,6 +12,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [What the fixes cost](cost-of-the-fixes.md)
 - [A lost zone at full count, a third time](count-a-third-time.md)
 - [A lost zone at full count, again](count-again.md)
+- [A deletion's retry and a replaced folder, on real processes](deletions-and-replaced-folders-tested.md)
 - [What the differential test found](differential-test.md)
 - [Earlier figures](earlier-figures.md)
 - [The figures of 834c3bd](final-figures.md)

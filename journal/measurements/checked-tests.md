@@ -106,3 +106,27 @@ Each was read by someone who hadn't written it.
 - One case of the engine's `endings` now makes the real table again, since it had expected a wrong refusal.
 - `a_rebuild_waits_for_log_nodes_that_went_down_before_their_drain` moved onto a shared helper.
 - `a_head_that_was_given_up_never_replaces_later_commits` failed twice under load, with all of its rows. It damaged only the newest head, and one run in eight had a second new object, by inference an earlier head with the same rows. It now damages all of them, and checks that the rows were given up.
+
+## Five late changes
+
+Each was read by someone who hadn't written it.
+
+| change | verdict |
+| --- | --- |
+| the count of instructions waits 15 s first, and not 5 | As strict. Both runs wait, and the work and the budgets are the same. Only handshakes have left the difference. A cost that came back with time would still be in it. It was only read |
+| `a_missed_leaf…` warms its database | The reason holds, but it was **weaker:** 6 to 12 KB a row had left the count, and the limit had stayed at 16 KiB. It is now 10 |
+| a table's far end loses its worth after 33 sessions, and not 3 | **Weaker,** since the model had changed on purpose, and looser than that needed. The far end falls below half of the near end after 3 sessions, below a third after 5, and below an unread index after 22. The test now requires those |
+| `bad-disk-caches` has shorter rounds, and checks an export | **Weaker:** each mishap met 16 commits in place of 30, and it now meets 32. An episode that couldn't reach a disk cache also skipped its check, and no longer does. To pay for that, a lab with no volumes leaves out the two mishaps that did nothing there |
+| [why the leader's changes are safe](../decisions/catalog/a-leader-that-keeps-up.md#the-second-reading) | It had its second reading already |
+
+That episode's first form was run again on real processes, and timed out as before: its check through the compute got no result in two minutes.
+With the lab's caches and no other client, the integrity check alone took 18 s and read 523 MB from the disk cache, for a database of 46 MB. So by inference it outlasted the client's 45 s under load. An export has every page that commits have built, so it proves as much of them.
+The first run had also logged 49 breaches of `Errors`, and its record is gone. **Their cause is not known.** None came in this run, which made over 26,000 writes, nor in one real run and four simulated ones of the later form.
+
+## Every open bug against its test
+
+The expected failures in Rust and the scripts of `known-issues/` were compared with the known issues and the promises' limits, in both directions.
+
+- Two expected failures had no line, and now have: a large transaction's lost upload, and the trips that following foreign keys saves.
+- Half of the line on Turso's moved columns was out of date, since a pull from behind the history window is refused. The other half has a script now.
+- Go's driver has no test, since CI can't install a Go module. Nor have the faults that only load or scale shows.

@@ -56,7 +56,7 @@ A gateway whose folder of certificates was replaced served the old one until it 
 Every confined node now has the helper that ran the `credential_process`. It is told its paths at its start, and a request is one byte that picks among them. It answers with an open file, whose rights are the helper's.
 
 **Invariants.** A node gets no file that its options don't name, and only for reading. In its own folder it gets only new files with no name. The helper runs the `credential_process` only for a role that was to have those keys. Each request has its own socket, so none waits for another, and no answer reaches a later program of the process.
-A restore, an erasure, a token and a budget don't touch it. After a start in place, the node has the same helper. If the helper is killed, the node is as it was without one, and its errors say to restart it.
+A restore, an erasure, a token and a budget don't touch it. After a start in place, the node has the same helper. If the helper is killed, the node is as it was without one, until it is restarted.
 
 **Cost.** One idle process for each node. The spill files in memory are deleted.
 

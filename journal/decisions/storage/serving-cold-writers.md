@@ -100,4 +100,4 @@ So a suspend rewrites no group twice, and uploads at most five times the waste t
 
 ## The test of a missed leaf
 
-`a_missed_leaf_costs_little_more_than_itself` failed in three runs of seven, with 19 to 27 KB a row. After an aging the index is still in the store, so the test was counting its one trip to the tier, at 6 to 12 KB a row. It now warms the database first, and the same steps then read 1.7 to 5.4 KB a row from the tier in six runs. Its limit is unchanged.
+`a_missed_leaf_costs_little_more_than_itself` failed in three runs of seven, with 19 to 27 KB a row. After an aging the index is still in the store, so the test was counting its one trip to the tier, at 6 to 12 KB a row. It now warms the database first, and the same steps then read 1.7 to 5.4 KB a row from the tier in six runs. Its limit [has since fallen](../../measurements/checked-tests.md#five-late-changes) from 16 to 10 KiB.

@@ -74,6 +74,10 @@ impl Lab {
         self.nodes[id].volume.iter().for_each(|volume| volume.sync().expect("a volume can be synced"));
     }
 
+    pub fn has_volumes(&self) -> bool {
+        self.nodes.iter().any(|node| node.volume.is_some())
+    }
+
     /// Leaves the node no free space, if it has a volume.
     pub fn fill_disk(&self, id: NodeId) {
         let node = &self.nodes[id];

@@ -48,7 +48,9 @@ pub(super) async fn outgrow_memory(lab: &Lab, rng: &mut Rng) -> Option<()> {
     let mut mishaps =
         [Mishap::Damage, Mishap::FullDisk, Mishap::StalledDisk, Mishap::Restore, Mishap::TakeOver];
     rng.shuffle(&mut mishaps);
-    for mishap in mishaps {
+    let can_strike =
+        |mishap: &Mishap| lab.has_volumes() || !matches!(mishap, Mishap::FullDisk | Mishap::StalledDisk);
+    for mishap in mishaps.into_iter().filter(can_strike) {
         let Some(compute) = writer.settle_on_disk().await else { break };
         let record = &lab.session.record;
         record.note(format!("{mishap:?} beside the disk cache of {}", lab.nodes[compute].name));

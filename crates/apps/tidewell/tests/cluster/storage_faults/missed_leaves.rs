@@ -37,5 +37,5 @@ async fn a_missed_leaf_costs_little_more_than_itself() {
     let before = write().await;
     let bytes_a_row = (write().await - before) / (COMMITS * ROWS_A_COMMIT);
     assert_eq!(shop.value("SELECT max(rowid) FROM t").await, ROWS + 2 * COMMITS * ROWS_A_COMMIT);
-    assert!((512..16 << 10).contains(&bytes_a_row), "{bytes_a_row}");
+    assert!((512..10 << 10).contains(&bytes_a_row), "{bytes_a_row}");
 }
