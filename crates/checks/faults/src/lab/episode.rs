@@ -36,7 +36,7 @@ pub enum Episode {
     Overloads,
     /// Clients count their bytes through crashes, and through mixed faults, and the meter must agree
     Metered,
-    /// The catalog has no majority for longer than the idle timeout, and a page server is lost meanwhile
+    /// The catalog has no majority for a third of the run, from 24 s to ten minutes, and a page server is lost meanwhile
     CatalogOutages,
     /// Some machines don't return from a power cut, and the cluster goes on without them
     PowerCuts,

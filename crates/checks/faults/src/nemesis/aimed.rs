@@ -42,7 +42,10 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::Overloads => Some(overload(&mut rng)),
         Episode::CatalogOutages => Some(vec![
             wait(500..2000, &mut rng),
-            Step::OutlastCatalog([Harm::Kill, Harm::Pause][round % 2].clone()),
+            Step::OutlastCatalog {
+                harm: [Harm::Kill, Harm::Pause][round % 2].clone(),
+                seconds: plan.outage_seconds(),
+            },
         ]),
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),

@@ -1,7 +1,9 @@
 //! The catalog has no majority for longer than a database's idle timeout, and that database's page server is lost too.
-//! The database must go on serving, even rows that its compute has never read.
+//! The database must go on serving, even rows that its compute has never read, and with its team's token past every lease.
 
-use serde_json::Value;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
 
 use super::Nemesis;
 use super::plan::Harm;
@@ -14,10 +16,21 @@ use crate::{patiently, sleep_ms};
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 
 impl Nemesis<'_> {
-    pub(super) async fn outlast_catalog(&mut self, harm: Harm) -> Option<()> {
+    pub(super) async fn outlast_catalog(&mut self, harm: Harm, seconds: u64) -> Option<()> {
         let (lab, session) = (self.lab, &self.lab.session);
+        let name = format!("a{:x}", fastrand::u64(..));
+        let token = patiently(|| async {
+            // It is a conflict once it has taken effect.
+            _ = session.client.call("POST", "teams", json!({"name": name})).await;
+            let made =
+                session.client.call("POST", &format!("teams/{name}/tokens"), Value::Null).await.ok()?;
+            Some(made["token"].as_str()?.to_owned())
+        });
+        let mut of_team = session.clone();
+        of_team.client = session.client.with_token(&token.await?);
         let mut operator = Operator::new(session.clone(), IDLE_TIMEOUT_MS, 1000);
-        let database = operator.create(&format!("a{:x}", fastrand::u64(..)), Origin::Empty).await?;
+        operator.team = Some(name.clone());
+        let database = operator.create(&name, Origin::Empty).await?;
         self.databases.push(database.clone());
         let rows = vec![Change { keys: 0..KEYS, bytes: 1000 }];
         let fill =
@@ -25,7 +38,7 @@ impl Nemesis<'_> {
         patiently(fill).await?;
         session.evict_all(std::slice::from_ref(&database)).await.then_some(())?;
         let (path, commit) =
-            (format!("databases/{}", database.name), || async { session.touch(&database).await.ok() });
+            (format!("databases/{}", database.name), || async { of_team.touch(&database).await.ok() });
         let server = patiently(|| async {
             commit().await?;
             lab.named(session.client.call("GET", &path, Value::Null).await.ok()?["page_server"].as_str()?)
@@ -35,7 +48,9 @@ impl Nemesis<'_> {
         victims.truncate(victims.len() / 2 + 1);
         victims.push(server.await?);
         self.harm(victims, harm).await;
-        for _ in 0..2 {
+        let (end, mut rounds) = (Instant::now() + Duration::from_secs(seconds), 0);
+        while rounds < 2 || Instant::now() < end {
+            rounds += 1;
             sleep_ms(IDLE_TIMEOUT_MS + 2000).await;
             patiently(|| async { session.audit(&database, Source::Primary).await.ok() }).await?;
             patiently(commit).await?;

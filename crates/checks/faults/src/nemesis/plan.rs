@@ -72,7 +72,10 @@ pub enum Step {
     FindTraces,
     PutBackTwoLogDisks,
     /// Most of its members suffer this for a long time, and so does a page server.
-    OutlastCatalog(Harm),
+    OutlastCatalog {
+        harm: Harm,
+        seconds: u64,
+    },
     PutBackDisk(NodeId),
     /// An operator gives up the silent nodes.
     GoOn,
@@ -210,6 +213,11 @@ impl Plan {
     pub fn new(seed: u64, run_seconds: u64, has_volumes: bool) -> Self {
         let rng = Rng::with_seed(!seed);
         Self { rng, run_seconds, has_volumes, since_loss_ms: HEALTH_LAG_MS, steps: Vec::new() }
+    }
+
+    /// A third of the run, within bounds. The shortest is two idle timeouts, and the longest is past every time-out.
+    pub fn outage_seconds(&self) -> u64 {
+        (self.run_seconds / 3).clamp(24, 600)
     }
 
     /// Many short faults, so that one lands in the middle of the hand-over that the last one began.
