@@ -16,7 +16,7 @@ const PAGE_BLOCKING_THREADS_MAX: usize = 12;
 /// A storm turns a page server's cache over every second, and memory costs far more to get back from the kernel than to
 /// fill. So the allocator waits this long to return what is freed, and four times as long for whole stretches.
 const PAGE_PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-/// A smaller budget has no room for what is kept so, nor for the unused parts of huge pages.
+/// A smaller budget has no room for what is kept so.
 const PAGE_ROOMY_BYTES: u64 = 1 << 30;
 
 #[derive(clap::Parser)]
@@ -118,9 +118,9 @@ fn fit_allocator(budget_bytes: u64) {
         mimalloc::sys::mi_option_purge_delay,
         if is_roomy { PAGE_PURGE_DELAY_MS } else { 0 },
     );
-    if !is_roomy {
-        rustix::thread::disable_transparent_huge_pages(true).ok();
-    }
+    // A flood of reads takes fresh memory, and the kernel clears a whole huge page while every task on that thread waits.
+    // See journal/decisions/wakes/floods.md.
+    rustix::thread::disable_transparent_huge_pages(true).ok();
 }
 
 /// A disk that made a node start again may still be bad when it does.

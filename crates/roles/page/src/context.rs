@@ -35,7 +35,7 @@ pub struct Context {
     pub group_room: GroupRoom,
     pub metrics: Metrics,
     pub turns: Turns,
-    /// Threads that give way to all others, for fills and the prefetches beside them.
+    /// Threads that give way to all others, for fills, the prefetches beside them, and floods of reads.
     pub fillers: Executor,
     pub unawaited_loads: Semaphore,
 }
@@ -65,15 +65,18 @@ impl Context {
         })?);
         let client = node.store()?;
         node.watch_store(client.clone());
+        let store = Store::new(client, limits).with_tier(tier.clone());
+        let fillers = Executor::start_giving_way(node.args.thread_count()?.get())?;
+        store.run_floods_on(fillers.clone());
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
-            store: Store::new(client, limits).with_tier(tier.clone()),
+            store,
             tier,
             memory: Memory::new(options.ingest_bytes() as usize),
             group_room: GroupRoom::new(options.prefetch_bytes()),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
-            fillers: Executor::start_giving_way(node.args.thread_count()?.get())?,
+            fillers,
             unawaited_loads: Semaphore::new(UNAWAITED_LOADS_AT_ONCE),
             node,
             options,

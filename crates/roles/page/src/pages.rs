@@ -57,15 +57,14 @@ async fn serve(
     let database =
         within(request.patience, server, server.find_to_read(request.database, Some(request.history)))
             .await?;
-    if let (Some(route), &[page], false) = (&request.route, &request.pages[..], request.wants_groups()) {
-        return crate::onward::serve(server, &database, request, page, route.clone(), replies).await;
-    }
     if request.class == ReadClass::Background && request.wants_groups() {
         return crate::fills::serve(server, &database, request, replies).await;
     }
-    // A cold writer's misses would take every core, and hold up both wakes and the fill that ends them.
-    if !request.class.blocks_a_statement() && database.is_being_filled() {
-        let team = TeamId::of(database.row().team.as_deref());
+    // A cold writer's misses would take every core, and hold up both wakes and the fill that ends them. So would a flood.
+    let (is_ahead, team) = (!request.class.blocks_a_statement(), TeamId::of(database.row().team.as_deref()));
+    if is_ahead && database.is_being_filled()
+        || request.class != ReadClass::LockHolder && server.store.is_flooding(team)
+    {
         let (own, request, replies) = (server.clone(), request.clone(), replies.clone());
         let work = async move { serve_each(&own, &database, &request, &replies).await };
         return server.fillers.run_in_group(team, work).await;
@@ -79,6 +78,9 @@ async fn serve_each(
     request: &ReadPages,
     replies: &Replies<ReadPages>,
 ) -> Result<(), PageError> {
+    if let (Some(route), &[page], false) = (&request.route, &request.pages[..], request.wants_groups()) {
+        return crate::onward::serve(server, database, request, page, route.clone(), replies).await;
+    }
     let latest = Mutex::new(None);
     let prefetched = if request.class.blocks_a_statement() { 0 } else { request.pages.len() };
     let earlier = database.prefetching.fetch_add(prefetched, Relaxed);

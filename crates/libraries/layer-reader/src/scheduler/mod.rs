@@ -17,6 +17,7 @@ mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -42,6 +43,8 @@ const THROTTLED_QUEUE_TIME: Duration = Duration::from_millis(500);
 /// What the client's line is given to go on with, until another read ends.
 const LINE_TIME: Duration = Duration::from_millis(50);
 const BACKLOG_READS_MIN: u64 = 32;
+/// A team with more reads than this waiting has asked for over a window of groups beyond those in flight.
+const FLOOD_READS: u64 = 256;
 const FUTILE_HEDGE_BYTES_MIN: u64 = 64 << 10;
 
 impl Flow for TeamId {}
@@ -68,7 +71,8 @@ pub struct Load {
     pub waiting: usize,
 }
 
-pub struct Scheduler(Mutex<State>);
+/// The flag says whether enough reads wait for any team's to be a flood.
+pub struct Scheduler(Mutex<State>, AtomicBool);
 
 type Queue = FairQueue<TeamId, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeque<Number>>>>;
 
@@ -107,20 +111,23 @@ pub struct Ticket {
 
 impl Scheduler {
     pub fn new(budget: &Arc<Budget>, line: impl Fn() -> Option<client::Line> + Send + 'static) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State {
-            window: Window::new(budget.transfer_bytes_max()),
-            line: Box::new(line),
-            memory: budget.share(),
-            queues: Default::default(),
-            waiting: BTreeMap::new(),
-            awaited_bytes: BTreeMap::new(),
-            waiting_by_tenant: BTreeMap::new(),
-            prefetches: BTreeMap::new(),
-            last_number: 0,
-            blocked_bytes: BTreeMap::new(),
-            blocked_reads: 0,
-            unawaited_reads: 0,
-        })))
+        Arc::new(Self(
+            Mutex::new(State {
+                window: Window::new(budget.transfer_bytes_max()),
+                line: Box::new(line),
+                memory: budget.share(),
+                queues: Default::default(),
+                waiting: BTreeMap::new(),
+                awaited_bytes: BTreeMap::new(),
+                waiting_by_tenant: BTreeMap::new(),
+                prefetches: BTreeMap::new(),
+                last_number: 0,
+                blocked_bytes: BTreeMap::new(),
+                blocked_reads: 0,
+                unawaited_reads: 0,
+            }),
+            false.into(),
+        ))
     }
 
     pub fn join(self: &Arc<Self>, request: Request) -> Ticket {
@@ -157,6 +164,11 @@ impl Scheduler {
         state.window.stays_calm_with(bytes) && !state.window.is_throttled()
     }
 
+    pub fn is_flooded_by(&self, tenant: TeamId) -> bool {
+        self.1.load(Relaxed)
+            && self.0.lock().waiting_by_tenant.get(&tenant).is_some_and(|&reads| reads > FLOOD_READS)
+    }
+
     pub fn spare_bytes(&self) -> u64 {
         self.0.lock().window.spare_bytes()
     }
@@ -181,6 +193,7 @@ impl Scheduler {
         state.window.fit_line((state.line)().map(places));
         Lane::ALL.into_iter().for_each(|lane| state.call_waiters(lane));
         state.memory.set(state.window.in_flight_bytes());
+        self.1.store(state.waiting.len() as u64 > FLOOD_READS, Relaxed);
         result
     }
 }

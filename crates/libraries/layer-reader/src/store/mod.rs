@@ -14,15 +14,16 @@ pub(crate) mod transfers;
 pub(crate) mod warm;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewell_core::activity::StoreRead;
 use tidewell_core::{DatabaseId, ReadClass, TeamId};
+use tidewell_executor::{Executor, Place};
 use tidewell_layer_format::{Error, ObjectName, Result, database_of};
 use tidewell_store_client::{self as client, Client, Counters, Urgency};
 use tokio::sync::Semaphore;
@@ -132,6 +133,7 @@ struct Shared {
     warm_ups: WarmUps,
     recent: RecentReads,
     words: Words,
+    floods: OnceLock<Executor>,
 }
 
 struct Caches {
@@ -165,6 +167,7 @@ impl Store {
             prefetched: Arc::default(),
             recent: RecentReads::default(),
             words: Words::new(),
+            floods: OnceLock::new(),
             options,
         };
         Self {
@@ -181,6 +184,26 @@ impl Store {
             reliance: None,
             group_room: None,
             packs_in_flight: PACKS_IN_FLIGHT_MAX,
+        }
+    }
+
+    /// Has the work of a team that [floods](Self::is_flooding) the store run there, where teams take turns. Tokio's threads
+    /// serve tasks as they come, so every step of another team's read would wait behind it.
+    pub fn run_floods_on(&self, threads: Executor) {
+        assert!(self.shared.floods.set(threads).is_ok(), "a store has one place for floods");
+    }
+
+    /// Whether far more of this team's reads are waiting than can be under way.
+    pub fn is_flooding(&self, tenant: TeamId) -> bool {
+        self.shared.scheduler.is_flooded_by(tenant)
+    }
+
+    /// Starts a task for this handle's reads. Writers wait behind a lock's holder, so its reads are no part of a flood.
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let is_flood = |_: &_| self.class != ReadClass::LockHolder && self.is_flooding(self.tenant);
+        match self.shared.floods.get().filter(is_flood) {
+            Some(threads) => threads.spawn_in(Place { group: Some(self.tenant), ..Place::default() }, task),
+            None => drop(tokio::spawn(task)),
         }
     }
 
@@ -556,6 +579,30 @@ mod tests {
 
     use super::*;
     use crate::{Key, Snapshot};
+
+    #[tokio::test]
+    async fn only_a_floods_own_transfers_leave_the_runtimes_threads() {
+        let (store, threads) = (Store::in_memory(), Executor::start_giving_way(1).unwrap());
+        store.run_floods_on(threads.clone());
+        let [noisy, quiet] = ["noisy", "quiet"].map(|name| store.for_tenant(TeamId::of(Some(name))));
+        let runs_apart = async |store: Store| {
+            let key = Key { database: DatabaseId(1), object: ObjectId::new(Generation(0)), offset: 0 };
+            let ((sender, place), threads) = (tokio::sync::oneshot::channel(), threads.clone());
+            let read = async move {
+                sender.send(threads.is_current()).unwrap();
+                Err::<Snapshot, _>(Error::stopping())
+            };
+            assert!(store.load(key, |_| read).await.is_err());
+            place.await.unwrap()
+        };
+        let flood =
+            Vec::from_iter((0..1000).map(|_| noisy.join(ReadClass::Prefetch, DatabaseId(2), &(0..1 << 20))));
+        assert!(runs_apart(noisy.clone()).await);
+        assert!(!runs_apart(noisy.in_class(ReadClass::LockHolder)).await);
+        assert!(!runs_apart(quiet).await);
+        drop(flood);
+        assert!(!runs_apart(noisy).await);
+    }
 
     #[tokio::test]
     async fn there_is_no_room_for_wakes_while_reads_hold_more_snapshots_than_the_cache_may() {

@@ -105,7 +105,7 @@ impl Store {
         };
         if let Some(shared) = new {
             let transfer = Transfer { store: self.clone(), place: place.of::<T>(), shared: shared.clone() };
-            tokio::spawn(self.clone().land(place, shared, begin(transfer)));
+            self.spawn(self.clone().land(place, shared, begin(transfer)));
         }
         let landed = outcome.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         landed.unwrap_or(Err(Error::stopping())).map(downcast).inspect(|_| self.note_read())
