@@ -26,6 +26,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
+use crate::gathering::{Gathering, Timing, gathers_between};
 use crate::handshake::{Peer, Reader};
 use crate::network::Flusher;
 use crate::outbox::Outbox;
@@ -89,6 +90,8 @@ struct Shared {
     /// Follows `State::closed`, for those who needn't take the lock.
     is_closed: AtomicBool,
     closing: Notify,
+    /// Whether it may hold messages back.
+    gathers: AtomicBool,
     reads: AtomicU64,
     received_bytes: AtomicU64,
 }
@@ -110,6 +113,8 @@ struct State {
     scheduled: bool,
     calls: FxHashMap<u64, Caller>,
     last_call: u64,
+    last_written_call: u64,
+    gathering: Gathering,
     sent: u64,
     way: Option<Arc<Way>>,
     /// When the peer was last found not to have hung up.
@@ -152,7 +157,7 @@ struct Sink {
 impl Link {
     pub(crate) fn new(dialed: Option<Target>, flusher: Arc<Flusher>) -> Self {
         let state = Mutex::new(State { scheduled: true, ..State::default() });
-        let (peer, sink, is_closed, closing, reads, received_bytes) = Default::default();
+        let (peer, sink, is_closed, closing, gathers, reads, received_bytes) = Default::default();
         Self(Arc::new(Shared {
             dialed,
             peer,
@@ -161,6 +166,7 @@ impl Link {
             sink,
             is_closed,
             closing,
+            gathers,
             reads,
             received_bytes,
         }))
@@ -229,9 +235,11 @@ impl Link {
         has_hung_up
     }
 
-    /// Streams don't count, since they may rightly be quiet for ever.
+    /// Streams don't count, since they may rightly be quiet for ever. Nor do calls that are held back.
     pub(crate) fn awaits_a_reply(&self) -> bool {
-        self.0.state.lock().calls.values().any(|caller| matches!(caller, Caller::Once(_)))
+        let state = self.0.state.lock();
+        let is_written = |call: &u64| *call <= state.last_written_call;
+        state.calls.iter().any(|(call, caller)| is_written(call) && matches!(caller, Caller::Once(_)))
     }
 
     pub fn executor(&self) -> &Executor {
@@ -256,14 +264,31 @@ impl Link {
 
     /// Queues a notice, from any thread. Gives false if the link is already broken, or the notice is too large.
     pub fn notify<N: Notice>(&self, notice: &N) -> bool {
+        self.notify_within(Duration::ZERO, notice)
+    }
+
+    /// The same, but on a link that [gathers](crate::gathering) it may wait so long for another message to go with.
+    #[inline]
+    pub fn notify_within<N: Notice>(&self, leisure: Duration, notice: &N) -> bool {
         self.debug_check_caller::<N>(|| notice.callers());
-        self.send(Header { kind: Kind::Notice, method: N::METHOD, call: 0 }, Some(notice.flow()), notice)
+        let header = Header { kind: Kind::Notice, method: N::METHOD, call: 0 };
+        self.send_within(leisure, header, Some(notice.flow()), notice)
     }
 
     /// Queues a call at once, and gives the future of its reply. Dropping the future doesn't withdraw the call.
     pub fn call<C: Call>(&self, request: &C) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
+        self.call_within(Duration::ZERO, request)
+    }
+
+    /// The same with the leisure of [`Self::notify_within`].
+    #[inline]
+    pub fn call_within<C: Call>(
+        &self,
+        leisure: Duration,
+        request: &C,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + use<C> {
         let (sender, reply) = oneshot::channel();
-        let waiting = self.begin(request, Caller::Once(sender));
+        let waiting = self.begin(leisure, request, Caller::Once(sender));
         async move {
             let mut waiting = waiting;
             let reply = reply.await;
@@ -277,7 +302,7 @@ impl Link {
     /// are complete: the stream ends only after an error.
     pub fn stream<C: Call>(&self, request: &C) -> impl Stream<Item = Result<C::Reply, CallError>> + use<C> {
         let (sender, mut replies) = mpsc::unbounded_channel();
-        let waiting = self.begin(request, Caller::Streaming(sender));
+        let waiting = self.begin(Duration::ZERO, request, Caller::Streaming(sender));
         stream::poll_fn(move |task| {
             let _listed = &waiting;
             replies.poll_recv(task).map(|outcome| Some(decode(C::METHOD, outcome?)))
@@ -291,19 +316,25 @@ impl Link {
         message: &T,
     ) -> impl Future<Output = Result<(), CallError>> + use<T> {
         let (sender, reply) = oneshot::channel();
-        let waiting = self.begin_method(method, message, Caller::Once(sender));
+        let waiting = self.begin_method(Duration::ZERO, method, message, Caller::Once(sender));
         async move {
             let _listed = waiting;
             reply.await.unwrap_or(Err(CallError::Lost)).map(drop)
         }
     }
 
-    fn begin<C: Call>(&self, request: &C, caller: Caller) -> Waiting {
+    fn begin<C: Call>(&self, leisure: Duration, request: &C, caller: Caller) -> Waiting {
         self.debug_check_caller::<C>(|| request.callers());
-        self.begin_method(C::METHOD, request, caller)
+        self.begin_method(leisure, C::METHOD, request, caller)
     }
 
-    fn begin_method<T: Serialize>(&self, method: u16, request: &T, caller: Caller) -> Waiting {
+    fn begin_method<T: Serialize>(
+        &self,
+        leisure: Duration,
+        method: u16,
+        request: &T,
+        caller: Caller,
+    ) -> Waiting {
         let call = {
             let mut state = self.0.state.lock();
             state.last_call += 1;
@@ -314,7 +345,7 @@ impl Link {
             }
             call
         };
-        self.send(Header { kind: Kind::Call, method, call }, None, request);
+        self.send_within(leisure, Header { kind: Kind::Call, method, call }, None, request);
         Waiting { link: self.clone(), call, is_answered: false }
     }
 
@@ -337,6 +368,16 @@ impl Link {
     }
 
     fn send<T: Serialize>(&self, header: Header, flow: Option<u64>, message: &T) -> bool {
+        self.send_within(Duration::ZERO, header, flow, message)
+    }
+
+    fn send_within<T: Serialize>(
+        &self,
+        leisure: Duration,
+        header: Header,
+        flow: Option<u64>,
+        message: &T,
+    ) -> bool {
         let mut payload = append_postcard(message, SCRATCH.take());
         let mut state = self.0.state.lock();
         if state.closed.is_some() {
@@ -350,7 +391,8 @@ impl Link {
         state.sent += u64::from(header.kind != Kind::Reply && header.method != Ping::METHOD);
         state.outbox.push(header, flow, &mut payload);
         let overfull = state.outbox.is_overfull();
-        let scheduled = std::mem::replace(&mut state.scheduled, true);
+        let is_held = self.0.gathers.load(Relaxed) && self.hold(&mut state, header.kind, leisure);
+        let scheduled = is_held || std::mem::replace(&mut state.scheduled, true);
         drop(state);
         payload.clear();
         SCRATCH.set(payload);
@@ -360,6 +402,36 @@ impl Link {
             self.0.flusher.schedule(self.clone());
         }
         !overfull
+    }
+
+    /// Gives whether the message that has just been queued waits for company. If so, a timer will have it written.
+    #[inline(never)]
+    fn hold(&self, state: &mut State, kind: Kind, leisure: Duration) -> bool {
+        let State { gathering, calls, scheduled, .. } = state;
+        if !matches!(kind, Kind::Call | Kind::Notice) {
+            gathering.served = gathering.served.saturating_sub(1);
+        }
+        if *scheduled {
+            return false;
+        }
+        let due = match gathering.time(calls.len(), leisure) {
+            Timing::Now => return false,
+            Timing::WithOthers => return true,
+            Timing::At(due) => due,
+        };
+        let link = self.clone();
+        self.executor().spawn(async move {
+            tokio::time::sleep_until(due).await;
+            let mut state = link.0.state.lock();
+            if state.gathering.release(due)
+                && !state.outbox.is_empty()
+                && !std::mem::replace(&mut state.scheduled, true)
+            {
+                drop(state);
+                link.flush();
+            }
+        });
+        true
     }
 
     /// Fails one call, and spares the others on the link.
@@ -384,7 +456,9 @@ impl Link {
 
     fn write_batch(&self, sink: &mut Sink, task: &mut Context<'_>) -> Poll<io::Result<()>> {
         if sink.batch.is_empty() {
-            self.0.state.lock().outbox.take(&mut sink.batch);
+            let mut state = self.0.state.lock();
+            state.outbox.take(&mut sink.batch);
+            state.last_written_call = state.last_call;
         }
         ready!(sink.writer.poll_send(task, &mut sink.batch))?;
         let mut state = self.0.state.lock();
@@ -397,6 +471,7 @@ impl Link {
 
     /// Carries the link's traffic until it breaks.
     pub(crate) async fn run(&self, (peer, reader, writer): (Peer, Reader, Sender), router: &Router) {
+        self.0.gathers.store(gathers_between(self.0.flusher.role, peer.role), Relaxed);
         self.0.peer.get_or_init(|| peer);
         let link = self.clone();
         let mut writer = Some(writer);
@@ -459,6 +534,9 @@ impl Link {
             // Its sender learns of a lost notice only by the link's end.
             Kind::Notice => return handle().unwrap_or(Ok(())),
             Kind::Call => {
+                if self.0.gathers.load(Relaxed) {
+                    self.0.state.lock().gathering.served += 1;
+                }
                 let kind = match handle() {
                     Some(Ok(())) => return Ok(()),
                     Some(Err(Rejection::Forbidden)) => Kind::Forbidden,

@@ -97,6 +97,10 @@ impl Network {
         flusher.executor.spawn_patient(async move {
             loop {
                 task.wake.notified().await;
+                // Tokio runs a task right after the one that woke it, which would give each reply a packet of its own.
+                if task.role == Some(Role::Catalog) {
+                    tokio::task::yield_now().await;
+                }
                 task.flush();
             }
         });

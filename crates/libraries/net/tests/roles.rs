@@ -87,3 +87,19 @@ async fn a_link_never_moves_to_a_node_of_another_role() {
         () = moved => panic!("the link has moved"),
     }
 }
+
+#[tokio::test]
+async fn a_call_at_leisure_to_the_catalog_goes_with_the_next_message_or_in_its_own_time() {
+    let link = network(Role::Page).link_to_member(&serve(network(Role::Catalog)).await.to_string());
+    link.call(&Ping).await.unwrap();
+    let held = link.call_within(Duration::from_secs(3600), &Ping);
+    for _ in 0..100 {
+        yield_now().await;
+    }
+    assert!(link.queued_bytes() > 0);
+    let (held, urgent) = tokio::join!(held, link.call(&Ping));
+    assert_eq!(held, urgent);
+    assert_eq!(link.call_within(Duration::from_millis(5), &Ping).await, urgent);
+    let crowd = futures::future::join_all((0..500).map(|_| link.call(&Ping))).await;
+    assert_eq!(crowd, [urgent; 500]);
+}

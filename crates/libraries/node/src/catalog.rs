@@ -3,6 +3,7 @@
 mod standstill;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,9 @@ const ATTEMPT_TIME: Duration = Duration::from_secs(5);
 /// A member that takes longer to connect is passed over for one turn, and the dial goes on meanwhile.
 const CONNECT_TIME: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// So a whole fleet's messages that nobody waits for take about 2,000 packets a second each way, however many they are.
+const LEISURE_FOR_EACH_NODE: Duration = Duration::from_micros(500);
+const LEISURE_MAX: Duration = Duration::from_millis(400);
 
 pub struct Delivered<T> {
     pub answer: T,
@@ -46,6 +50,9 @@ pub struct Catalog {
     inquiry: Arc<Inquiry>,
     /// It fails at once during a lasting standstill, since a client waits for each of its answers.
     is_impatient: bool,
+    is_at_leisure: bool,
+    /// In the fleet.
+    nodes: Arc<AtomicU32>,
 }
 
 impl Catalog {
@@ -59,6 +66,8 @@ impl Catalog {
             allegiance: None,
             inquiry: Arc::default(),
             is_impatient: false,
+            is_at_leisure: false,
+            nodes: Arc::default(),
         }
     }
 
@@ -70,6 +79,20 @@ impl Catalog {
     /// A client on another network, which shares what it learns of the leader with this one.
     pub(crate) fn on(&self, network: Network, attempt_time: Duration) -> Self {
         Self { network, attempt_time, is_impatient: false, ..self.clone() }
+    }
+
+    /// A client for work that nobody waits for. Each call may wait for [a while](Self::leisure) to share another's packet.
+    pub fn at_leisure(&self) -> Self {
+        Self { is_at_leisure: true, ..self.clone() }
+    }
+
+    /// How long a message to or from the leader may be held back, if nobody waits for it.
+    pub fn leisure(&self) -> Duration {
+        LEISURE_MAX.min(LEISURE_FOR_EACH_NODE * self.nodes.load(Relaxed))
+    }
+
+    pub(crate) fn set_fleet_size(&self, nodes: usize) {
+        self.nodes.store(nodes as u32, Relaxed);
     }
 
     /// Has it try these members as well, in place of any that were given before.
@@ -160,7 +183,7 @@ impl Catalog {
                 return Err(CallError::NotSent);
             }
         }
-        link.call(request).await
+        link.call_within(if self.is_at_leisure { self.leisure() } else { Duration::ZERO }, request).await
     }
 
     /// Gives a leader that another request has found, or the one that was passed over for this member, once it answers.

@@ -42,7 +42,7 @@ impl Catalog {
 
     /// Returns at once.
     pub fn uploads_ended(&self, database: DatabaseId) {
-        let catalog = self.clone();
+        let catalog = self.at_leisure();
         tokio::spawn(async move { catalog.list_again(database, LANDING_MS).await });
     }
 

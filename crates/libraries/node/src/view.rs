@@ -46,6 +46,7 @@ impl Node {
     pub(crate) fn update_fleet(&self, update: FleetUpdate) {
         let is_last_part = update.changed.len() < FleetUpdate::NODES_MAX;
         self.take_in(update);
+        self.catalog.set_fleet_size(self.fleet().nodes.len());
         if is_last_part && !self.fleet().nodes.is_empty() {
             self.has_whole_fleet.send_if_modified(|has| !std::mem::replace(has, true));
         }

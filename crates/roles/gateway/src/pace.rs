@@ -52,6 +52,8 @@ const ROWS_A_MIGRATION: usize = 100;
 
 pub struct Pace {
     calls: Shares,
+    /// One of each team's calls at a time is weighed, and waits for that much of the window.
+    fronts: Shares,
     /// Apart from that of calls, since a call waits for it in its own turn.
     rows: Shares,
     /// The running mean, and when it last took in a call.
@@ -124,6 +126,7 @@ impl Pace {
         let [calls, rows] = [PARTS, 1].map(|parts| Shares::new(parts * WINDOW, parts * TEAM_WINDOW));
         Self {
             calls,
+            fronts: Shares::new(usize::MAX, 1),
             rows,
             took: Mutex::new((SLOW, Instant::now())),
             count_gateways: Box::new(count_gateways),
@@ -138,10 +141,14 @@ impl Pace {
 
     /// Runs a call's first work with the catalog, in its team's turn.
     pub async fn run<T>(&self, grant: &Grant, cost: usize, work: impl Future<Output = T>) -> Result<T> {
-        let weight = self.weigher()(cost);
-        let mut turn = Turn::take(&self.calls, grant.owner(), weight * PARTS, WAIT_MAX).await?;
-        let parts = (PARTS as f64 * self.lately_took().div_duration_f64(SLOW)).ceil() as usize;
-        turn.0.0.shrink_to(weight * parts.clamp(1, PARTS));
+        let team = TeamId::of(grant.owner());
+        let permit = async {
+            let _front = self.fronts.of(team).take(1).await;
+            let parts = PARTS as f64 * self.lately_took().div_duration_f64(SLOW);
+            let weight = self.weigher()(cost) as f64 * parts.clamp(1.0, PARTS as f64);
+            self.calls.of(team).take(weight.ceil() as usize).await
+        };
+        let turn = Turn::take(WAIT_MAX, permit).await?;
         let (began, mut work) = (Instant::now(), std::pin::pin!(work));
         let done = timeout(HELD_MAX / 2, &mut work).await;
         drop(turn);
@@ -167,7 +174,8 @@ impl Pace {
         read: impl Future<Output = Result<(usize, T)>> + Send + 'static,
     ) -> Result<(T, Turn)> {
         let weigh = self.weigher();
-        let mut turn = Turn::take(&self.rows, team, weigh(cost_of_rows(rows_max)), patience).await?;
+        let mut turn =
+            Turn::take(patience, self.rows.of(TeamId::of(team)).take(weigh(cost_of_rows(rows_max)))).await?;
         // The catalog serves it even if its client hangs up, so the turn must outlast that.
         let reading = tokio::spawn(async move {
             let (rows, found) = read.await?;
@@ -179,11 +187,11 @@ impl Pace {
 }
 
 impl Turn {
-    async fn take(window: &Shares, team: Option<&str>, cost: usize, patience: Duration) -> Result<Self> {
+    async fn take(patience: Duration, permit: impl Future<Output = Permit>) -> Result<Self> {
         let refusal = |_| {
             Failure::overloaded("the team is making more management calls than the catalog can take", 2000)
         };
-        let permit = timeout(patience, window.of(TeamId::of(team)).take(cost)).await.map_err(refusal)?;
+        let permit = timeout(patience, permit).await.map_err(refusal)?;
         Ok(Self(scopeguard::guard((permit, Instant::now()), rest)))
     }
 }
@@ -216,11 +224,12 @@ mod tests {
     }
 
     /// How many of 2,000 calls a second for 5 s, which cost as much as 1,000 branches' lives, wait for their turns.
-    async fn held_back(catalog_time: Duration) -> usize {
-        let (pace, grant) = (Pace::among(|| 1), Grant::for_team("red", 1, 0));
+    async fn held_back(gateways: usize, catalog_time: Duration) -> usize {
+        let paces = Vec::from_iter((0..gateways).map(|_| Pace::among(move || gateways)));
+        let grant = Grant::for_team("red", 1, 0);
         let call = async |number: u64| {
             sleep(Duration::from_micros(500 * number)).await;
-            let began = Instant::now();
+            let (began, pace) = (Instant::now(), &paces[number as usize % gateways]);
             pace.run(&grant, 8, async { sleep(catalog_time).await }).await.is_err()
                 || began.elapsed() > 2 * SLOW + catalog_time
         };
@@ -229,8 +238,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_window_grows_only_while_the_catalog_is_quick() {
-        assert_eq!(held_back(Duration::from_millis(30)).await, 0);
-        assert!(held_back(SLOW).await > 9000);
+        assert_eq!(held_back(1, Duration::from_millis(30)).await, 0);
+        assert!(held_back(1, SLOW).await > 9000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_gateways_leave_a_team_its_whole_window() {
+        // Each gateway starts out taking the catalog for slow, and soon makes up for that.
+        assert!(held_back(18, Duration::from_millis(40)).await < 5000);
+        assert!(held_back(18, SLOW).await > 9000);
     }
 
     async fn flood_through(gateways: usize) {

@@ -19,7 +19,7 @@ pub const GIVE_BACK_EVERY: Duration = Duration::from_secs(300);
 /// Tells the catalog what a branch no longer uses. It may outlast the branch's visit, whose head stays due until a
 /// visit finds that it has succeeded. Gives whether the database borrows anything.
 pub async fn give_back(server: Arc<Server>, branch: DatabaseId) -> anyhow::Result<bool> {
-    let catalog = &server.node.catalog;
+    let catalog = server.node.catalog.at_leisure();
     let borrowed = catalog.call(&ReadBorrowed(branch)).await?;
     if borrowed.is_empty() {
         return Ok(false);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::DatabaseId;
+use tidewell_node::Catalog;
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, ReadBorrowed, ReadRows};
 use tidewell_wire::fleet::Fleet;
@@ -38,9 +39,9 @@ impl Server {
     }
 }
 
-async fn until_answered<T, C: Call<Reply = Answer<T>>>(server: &Server, read: &C) -> T {
+async fn until_answered<T, C: Call<Reply = Answer<T>>>(catalog: &Catalog, read: &C) -> T {
     loop {
-        match server.node.catalog.call(read).await {
+        match catalog.call(read).await {
             Ok(answer) => return answer,
             Err(_) => sleep(RETRY_PAUSE).await,
         }
@@ -48,23 +49,24 @@ async fn until_answered<T, C: Call<Reply = Answer<T>>>(server: &Server, read: &C
 }
 
 /// Most of a branch's pages lie in these databases' packs.
-async fn ancestors(server: &Server, id: DatabaseId) -> Vec<DatabaseId> {
-    until_answered(server, &ReadBorrowed(id)).await.into_keys().collect()
+async fn ancestors(catalog: &Catalog, id: DatabaseId) -> Vec<DatabaseId> {
+    until_answered(catalog, &ReadBorrowed(id)).await.into_keys().collect()
 }
 
 /// Whether the database is a tombstone, or in the trash.
-async fn is_gone(server: &Server, row: &Row) -> bool {
+async fn is_gone(catalog: &Catalog, row: &Row) -> bool {
     row.deleted
-        || row.extras.evicted_at.is_some() && until_answered(server, &ReadTrashed(row.id)).await.is_some()
+        || row.extras.evicted_at.is_some() && until_answered(catalog, &ReadTrashed(row.id)).await.is_some()
 }
 
 /// Wipes a deleted database, and those of its ancestors that are deleted too.
 pub async fn dismiss(server: &Server, id: DatabaseId) {
     server.purge_unless_used(id);
-    let ancestors = ancestors(server, id).await;
+    let catalog = &server.node.catalog.at_leisure();
+    let ancestors = ancestors(catalog, id).await;
     for ids in ancestors.chunks(ROWS_AT_ONCE) {
-        for row in until_answered(server, &ReadRows(ids.to_vec())).await.into_iter().flatten() {
-            if is_gone(server, &row).await {
+        for row in until_answered(catalog, &ReadRows(ids.to_vec())).await.into_iter().flatten() {
+            if is_gone(catalog, &row).await {
                 server.purge_unless_used(row.id);
             }
         }
@@ -77,7 +79,7 @@ pub async fn evict(server: Arc<Server>, Evict(id): Evict) {
         server.reread(id).await.ok();
     }
     server.purge(id);
-    for ancestor in ancestors(&server, id).await {
+    for ancestor in ancestors(&server.node.catalog, id).await {
         server.residents.give_up_foothold(ancestor);
         server.tier.purge_unless_used(ancestor);
     }
@@ -129,7 +131,7 @@ async fn go_round(
             };
             let (is_gone, is_news) = match before.get(&id).filter(|seen| seen.version == row.version) {
                 Some(seen) => (seen.is_gone, false),
-                None => (is_gone(server, &row).await, true),
+                None => (is_gone(&server.node.catalog, &row).await, true),
             };
             if is_gone && is_news {
                 dismiss(server, id).await;

@@ -10,7 +10,7 @@ use crate::station::{Event, Station};
 
 /// Deletes what no branch uses of a tombstone, until the catalog takes it away. Returns once nothing pins it.
 pub async fn trim(station: &Station) {
-    let (catalog, id) = (&station.server.node.catalog, station.row().id);
+    let (catalog, id) = (station.server.node.catalog.at_leisure(), station.row().id);
     loop {
         let trimmed = match catalog.call(&ReadRemains(id)).await {
             Ok(None) => return,

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tidewell_core::{Generation, NodeName, PinId, Position, Signposts, Timestamp, TreeShape};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Backlog, Lesson};
+use tidewell_node::Catalog;
 use tidewell_wire::catalog::{Answer, Applied, Command, ReadBorrowed, ReadPins};
 use tidewell_wire::compute::ReadOldestSnapshot;
 use tidewell_wire::page::PageError;
@@ -249,9 +250,15 @@ impl Station {
         self.server.node.catalog.call(&ReadPins(self.database.id)).await
     }
 
+    /// No client waits for a tombstone's chores.
+    fn catalog(&self) -> Catalog {
+        let catalog = &self.server.node.catalog;
+        if self.row().deleted { catalog.at_leisure() } else { catalog.clone() }
+    }
+
     /// The row as the catalog has it now.
     pub async fn read_row(&self) -> Answer<Option<Row>> {
-        self.server.node.catalog.row(self.database.id).await
+        self.catalog().row(self.database.id).await
     }
 
     /// Those of these uploads that went without a pin, and may be or become a commit that no head holds yet.
@@ -267,12 +274,12 @@ impl Station {
 
     pub async fn apply(&self, command: &Command) -> Answer<Applied> {
         self.until_the_name_is_its_own().await;
-        self.server.node.catalog.call(command).await
+        self.catalog().call(command).await
     }
 
     /// Whether the catalog's backup has the database's deletion. Until then a rebuild would bring it back.
     pub async fn deletion_is_backed_up(&self) -> Answer<bool> {
-        let catalog = &self.server.node.catalog;
+        let catalog = self.catalog();
         let era = catalog.call(&ReadEra).await?;
         let (generation, row) = (self.row().generation, self.read_row().await?);
         // A catalog that was rebuilt meanwhile hasn't asked for this erasure, and may be holding the objects.

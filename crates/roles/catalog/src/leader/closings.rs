@@ -31,11 +31,12 @@ impl Closings {
 
 impl Leader {
     pub(super) fn repeat_closings(&self, desk: &mut Desk) {
+        let node = &self.member.node;
         while let Some((_, segment)) = desk.closings.0.pop_front_if(|(at, _)| *at <= Instant::now()) {
             let notice = ToLog { tag: 0, segment: segment.id, request: Request::Closed { end: segment.end } };
             let members = segment.members.iter().filter_map(|member| desk.fleet.peer(&member.node));
             for member in members.filter(|member| member.state.alive) {
-                self.member.node.network.link_to(&member.state.info).notify(&notice);
+                node.network.link_to(&member.state.info).notify_within(node.catalog.leisure(), &notice);
             }
         }
     }

@@ -29,7 +29,8 @@ impl Leader {
             nodes.extend(visitor.filter(|node| !nodes.contains(node)));
             let peers = nodes.into_iter().filter_map(|node| desk.fleet.peer(node));
             for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
-                self.member.node.network.link_to(&peer.state.info).notify(&Dismiss(id));
+                let node = &self.member.node;
+                node.network.link_to(&peer.state.info).notify_within(node.catalog.leisure(), &Dismiss(id));
             }
         } else {
             let served_by = before.row.page_server.as_ref().filter(|_| after.row.page_server.is_none());

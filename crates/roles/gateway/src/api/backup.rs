@@ -2,6 +2,8 @@
 //!
 //! Log nodes keep a new database's row while the backup can't, so that creations ride out an outage of the store.
 
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use tidewell_hrana::code;
 use tidewell_wire::audit::{AuditEntry, CallKind};
@@ -11,6 +13,7 @@ use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
+use tokio::time::timeout;
 
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -18,6 +21,8 @@ use crate::gateway::Gateway;
 /// The leader's waits in a row, in which nothing is saved, after which the store counts as down. A backup of the whole
 /// table may be in the way of one.
 pub(super) const IDLE_WAITS_MAX: u32 = 2;
+/// Only a longer wait asks how far the backup has come.
+const USUAL_WAIT_MAX: Duration = Duration::from_millis(500);
 
 tokio::task_local! {
     /// The audit entries of the call that this task works for, which have no status yet.
@@ -64,10 +69,16 @@ impl Gateway {
     /// As [`AwaitBackup`], but goes on while the backup moves, and waits for no change that is made meanwhile.
     pub(super) async fn await_backup(&self, era: u64, idle_waits_max: u32) -> Answer<bool> {
         let catalog = &self.node.catalog;
+        let request = AwaitBackup { era };
+        let mut wait = Box::pin(catalog.call(&request));
+        // The leader finds a stall only later than this.
+        if let Ok(answer) = timeout(USUAL_WAIT_MAX, &mut wait).await {
+            return answer;
+        }
         let first = catalog.call(&ReadBackup).await?;
         let (mut saved, mut idle_waits) = (first.saved, 0);
         loop {
-            let stall = match catalog.call(&AwaitBackup { era }).await {
+            let stall = match wait.await {
                 Err(stall @ (CatalogError::BackupStalled | CatalogError::NotesStalled)) => stall,
                 answer => return answer,
             };
@@ -80,6 +91,7 @@ impl Gateway {
             if idle_waits >= idle_waits_max {
                 return Err(stall);
             }
+            wait = Box::pin(catalog.call(&request));
         }
     }
 

@@ -11,8 +11,9 @@ use tidewell_core::{DatabaseId, NodeName, Timestamp};
 use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
 use tidewell_wire::names::{FindAwake, ReadOusted, ReadUnnamed, Unnamed};
 use tidewell_wire::row::Row;
+use tidewell_wire::sync::AwaitRow;
 use tidewell_wire::trash::{ListTrash, ReadTrashed, Trashed};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -139,7 +140,10 @@ impl Gateway {
     async fn until_stopped(&self, mut row: Option<Row>) -> Result<Option<Row>> {
         let backoff = Backoff::new(self.hold_time());
         while let Some(awake) = row.as_ref().filter(|row| !row.deleted && computes_of(row).next().is_some()) {
-            if !backoff.pause().await {
+            let changed = AwaitRow { database: awake.id, version: awake.version };
+            let is_changed =
+                timeout_at(backoff.deadline, self.node.catalog.call(&changed)).await == Ok(Ok(()));
+            if !is_changed && !backoff.pause().await {
                 return Err(Failure::unavailable("the deleted database's compute has yet to stop"));
             }
             row = self.node.catalog.row(awake.id).await?;

@@ -30,6 +30,8 @@ use tokio::time::sleep;
 use self::sheet::{Layout, Sheet};
 
 const FILE: &str = "notes";
+/// Between two looks at the backup. They only free room, and each new token gives three log nodes a reason for one.
+const REST_IN_LEISURES: u32 = 4;
 const PAUSE: Duration = Duration::from_secs(1);
 /// Notes of uploads wait this long for others, so that few syncs compete with the log's.
 const GATHERING_TIME: Duration = Duration::from_millis(20);
@@ -199,6 +201,7 @@ impl Notes {
                 Ok(Some(reach)) => {
                     self.sheet.lock().saved(unsaved, reach);
                     self.sync().await.ok();
+                    sleep(REST_IN_LEISURES * node.catalog.leisure()).await;
                 }
                 _ => sleep(PAUSE).await,
             }
@@ -214,11 +217,12 @@ fn is_leaving(node: &Node) -> bool {
 /// Gives how far the backup reaches, once it has every change from before the call. A catalog of a later era has taken
 /// those in, from this node or from others.
 async fn caught_up(node: &Node) -> Answer<Option<Progress>> {
-    let era = node.catalog.call(&ReadEra).await?;
-    if !node.catalog.call(&AwaitBackup { era }).await? {
+    let catalog = node.catalog.at_leisure();
+    let era = catalog.call(&ReadEra).await?;
+    if !catalog.call(&AwaitBackup { era }).await? {
         return Ok(None);
     }
-    Ok(Some(node.catalog.call(&ReadBackup).await?.stored))
+    Ok(Some(catalog.call(&ReadBackup).await?.stored))
 }
 
 fn read_if_there(path: &Path) -> io::Result<Vec<u8>> {
