@@ -245,7 +245,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn many_gateways_leave_a_team_its_whole_window() {
         // Each gateway starts out taking the catalog for slow, and soon makes up for that.
-        assert!(held_back(18, Duration::from_millis(40)).await < 5000);
+        assert!(held_back(18, Duration::from_millis(50)).await < 5000);
         assert!(held_back(18, SLOW).await > 9000);
     }
 
