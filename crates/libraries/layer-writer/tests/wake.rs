@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use rand::prelude::*;
 use shop::{ID, SHAPE, Shop, TICK};
-use tidewell_core::{DatabaseId, PageNo, PageSize, Position, Timestamp};
+use tidewell_core::{DatabaseId, PageNo, PageSize, Position, ReadClass, Timestamp};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Import, Spool};
@@ -237,6 +237,24 @@ mod outlined {
         [0, 1].map(|at| totals()[at] - before[at])
     }
 
+    /// Guesses at a page of a cold database, while the link is full. That ends if a read has to wait for it.
+    async fn guess_on_a_full_link(shop: &Shop, page: PageNo) -> Result<bytes::Bytes, Error> {
+        shop.store.evict(ID);
+        let view = wake(shop).await.in_class(ReadClass::Speculative);
+        let others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
+        let make_way = async {
+            while shop.store.load_now().waiting == 0 {
+                tokio::task::yield_now().await;
+            }
+            drop(others);
+            std::future::pending().await
+        };
+        tokio::select! {
+            image = view.read(page) => image,
+            never = make_way => never,
+        }
+    }
+
     /// Reads every page, each alone of its neighbours.
     async fn check_all(shop: &Shop) {
         for first in 1..=50 {
@@ -322,6 +340,33 @@ mod outlined {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn on_a_full_link_a_guess_reads_its_page_by_the_slots_and_a_statement_reads_the_group() {
+        let (_clock, (mut shop, _folder)) = (stop_the_clock(), shop().await);
+        let (block, leader, pages) = some_block(&shop, &wake(&shop).await).await;
+        let has_block = |shop: &Shop| {
+            shop.store.cache().has::<Block>(tidewell_layer_reader::CacheKey::cache_key(&block, ID))
+        };
+        for _ in 0..3 {
+            for page in [leader, pages[5]] {
+                shop.check(page, &guess_on_a_full_link(&shop, page).await.unwrap());
+                assert!(!has_block(&shop) && shop.store.knows_slots(ID, block));
+            }
+            for page in (1..=wake(&shop).await.page_count()).step_by(97).map(PageNo) {
+                shop.check(page, &guess_on_a_full_link(&shop, page).await.unwrap());
+            }
+            shop.write(0, 300);
+            shop.commit(Depth::Checkpoint).await;
+        }
+        assert!(wake(&shop).await.reader.snapshot.table.deeper_than(1));
+
+        shop.store.evict(ID);
+        let view = wake(&shop).await;
+        let _others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
+        shop.checked(&view, leader).await;
+        assert!(has_block(&shop));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_leaf_brings_its_overflow_pages() {
         let (_clock, (mut shop, _folder)) = (stop_the_clock(), shop().await);
         shop.sql
@@ -374,6 +419,10 @@ mod outlined {
             bad[bit / 8] ^= 1 << (bit % 8);
             shop.store.delete(vec![key.clone()]).await.unwrap();
             shop.store.put(&key, bad.into()).await.unwrap();
+            for (&page, image) in pages.iter().zip(&images) {
+                let guessed = guess_on_a_full_link(&shop, page).await;
+                assert!(guessed.map_or_else(|error| error.is_damage(), |it| it == image), "bit {bit}");
+            }
             _ = keep_only_outlines(&shop).await.inspect_err(|error| assert!(error.is_damage()));
             let view = wake(&shop).await;
             let reads = join_all(pages[..4].iter().map(|&page| view.read(page))).await;

@@ -133,13 +133,33 @@ impl Reader {
         Ok(deriver.fetched.into_inner())
     }
 
+    /// A map of a group's bottom block, with this page's entry, in two rounds of small reads. Gives nothing if the block
+    /// must be read whole.
+    pub(super) async fn fetch_map(&self, group: GroupKey, page: PageNo) -> Option<BlockMap> {
+        let (deriver, placed) = (Deriver::new(self), self.bottom_with_slots(group)?);
+        let upper = try_join_all(Vec::from_iter(self.extents(group).skip(1).map(|block| self.block(block))));
+        let (slots, _upper) = tokio::try_join!(deriver.unchecked_slots(&placed), upper).ok()?;
+        let (slots, block) = (slots?, placed.layer.extent);
+        let wanted = Vec::from_iter(slots.find(page).map(|index| (index, page)));
+        let (agrees, kept) = tokio::try_join!(
+            deriver.agrees_with_directory(group, &slots),
+            deriver.entries(block, &slots, &wanted)
+        )
+        .ok()?;
+        BlockMap::decode(block, deriver.encode(block, &slots, &kept.filter(|_| agrees)?).into()).ok()
+    }
+
+    /// A group's bottom block, unless it is only ever read whole.
+    fn bottom_with_slots(&self, group: GroupKey) -> Option<Placed> {
+        let layer = self.snapshot.layer(self.snapshot.table.stack(group).next()?);
+        Some(Placed { group, layer, is_bottom: true }).filter(|it| !it.is_read_whole())
+    }
+
     /// A map with every entry of a group's bottom block, whatever its seal says, if an outline would accept its slots.
     /// Each entry must still match its own checksum.
     pub(super) async fn salvage_bottom(&self, group: GroupKey) -> Result<Option<BlockMap>> {
         let deriver = Deriver::new(self);
-        let bottom = self.snapshot.table.stack(group).next();
-        let placed = bottom.map(|row| Placed { group, layer: self.snapshot.layer(row), is_bottom: true });
-        let Some(placed) = placed.filter(|it| !it.is_read_whole()) else { return Ok(None) };
+        let Some(placed) = self.bottom_with_slots(group) else { return Ok(None) };
         let salvage = async {
             let Some(slots) = deriver.checked_slots(&placed).await? else { return Ok(None) };
             let block = placed.layer.extent;
@@ -278,7 +298,13 @@ impl<'a> Deriver<'a> {
     }
 
     /// A bottom block's slots, unless they fail a check.
-    async fn checked_slots(&self, &Placed { group, layer, .. }: &Placed) -> Result<Option<Slots>> {
+    async fn checked_slots(&self, placed: &Placed) -> Result<Option<Slots>> {
+        let Some(slots) = self.unchecked_slots(placed).await? else { return Ok(None) };
+        Ok(self.agrees_with_directory(placed.group, &slots).await?.then_some(slots))
+    }
+
+    /// The same, before they have been compared with the directory.
+    async fn unchecked_slots(&self, &Placed { layer, .. }: &Placed) -> Result<Option<Slots>> {
         let (block, start) = (layer.extent, layer.extent.range().start);
         let key = &block.key(self.reader.database);
         let end = start + Slots::bytes_for(layer.members.into()) as u64;
@@ -288,23 +314,28 @@ impl<'a> Deriver<'a> {
         let Some(slots) = Slots::decode(block, bytes).ok().filter(is_sound) else { return Ok(None) };
         // A wrong number could name any of thousands of sheets.
         let is_in_file = |(page, _): (PageNo, _)| page.0 <= self.reader.snapshot.outline.page_count;
-        if !slots.pages().all(is_in_file) {
-            return Ok(None);
-        }
-        self.load_sheets(&slots).await?;
-        Ok(self.agrees_with_directory(group, &slots).await?.then_some(slots))
+        Ok(Some(slots).filter(|slots| slots.pages().all(is_in_file)))
     }
 
     /// Gives nothing if what it has read fails a check.
     async fn map_by_slots(&self, placed @ &Placed { group, layer, .. }: &Placed) -> Result<Option<Vec<u8>>> {
         let Some(slots) = self.checked_slots(placed).await? else { return Ok(None) };
-        let (block, start) = (layer.extent, layer.extent.range().start);
-        let key = &block.key(self.reader.database);
-        let (interior, mut kept) = (self.interior(group, &slots), BTreeMap::new());
+        let kept = self.entries(layer.extent, &slots, &self.interior(group, &slots)).await?;
+        Ok(kept.map(|kept| self.encode(layer.extent, &slots, &kept)))
+    }
+
+    /// The entries of these slots of a bottom block, unless one doesn't match its checksum.
+    async fn entries(
+        &self,
+        block: Extent,
+        slots: &Slots,
+        wanted: &[(usize, PageNo)],
+    ) -> Result<Option<BTreeMap<PageNo, Entry>>> {
+        let (key, start, mut kept) = (&block.key(self.reader.database), block.range().start, BTreeMap::new());
         let is_near = |a: &(usize, _), b: &(usize, _)| {
             slots.range(b.0).start - slots.range(a.0).end <= REQUEST_BYTES as usize
         };
-        for run in Vec::from_iter(interior.chunk_by(is_near)) {
+        for run in Vec::from_iter(wanted.chunk_by(is_near)) {
             let (from, to) = (slots.range(run[0].0).start, slots.range(run[run.len() - 1].0).end);
             let bytes = self.read(key, start + from as u64..start + to as u64).await?;
             for &(index, page) in run {
@@ -316,18 +347,22 @@ impl<'a> Deriver<'a> {
                 kept.insert(page, entry);
             }
         }
-        Ok(Some(self.encode(block, &slots, &kept)))
+        Ok(Some(kept))
     }
 
     /// Whether a bottom block with these slots would leave its group with just the pages that it should have.
     async fn agrees_with_directory(&self, group: GroupKey, bottom: &Slots) -> Result<bool> {
         let Reader { store, database, snapshot } = self.reader;
+        self.load_sheets(bottom).await?;
         let images = bottom.pages().filter(|&(_, kind)| kind == Kind::Image);
         let mut members: BTreeSet<_> = images.map(|(page, _)| page).collect();
         let mut is_sound = members.len() == bottom.count();
         for extent in Vec::from_iter(self.reader.extents(group).skip(1)) {
             let upper: Vec<_> = match store.mapped(*database, extent).await {
                 Some(mapped) => mapped.map.slots.pages().collect(),
+                None if let Some(block) = store.cache().get::<Block>(extent.cache_key(*database)) => {
+                    Slots::of(&block).pages().collect()
+                }
                 None => {
                     let key = extent.key(*database);
                     let sealed = self.read(&key, extent.range()).await?;

@@ -16,7 +16,7 @@ use tidewell_core::{PageNo, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Kind, Result, fold};
 
 use super::outlines::needs_its_seal;
-use crate::store::maps::{Cut, Mapped, PICK_BYTES};
+use crate::store::maps::{Cut, Mapped, PICK_BYTES, absent};
 use crate::store::transfers::Transfer;
 use crate::{CacheKey, Cached, Key, Reader};
 
@@ -42,7 +42,33 @@ impl Reader {
             && !self.store.reads_whole_groups()
             && self.store.class() != ReadClass::Background
             && !self.extents(group).all(|extent| self.is_cached(extent));
-        if is_worthwhile { Box::pin(self.pick_from(group, page)).await } else { None }
+        is_worthwhile.then_some(())?;
+        Box::pin(async {
+            self.map_if_crowded(group, page).await;
+            self.pick_from(group, page).await
+        })
+        .await
+    }
+
+    /// On a full link, a read that is made ahead fetches the map of its group's bottom block in place of the block.
+    ///
+    /// A read that a statement is blocked on doesn't wait for that, since it passes the queue and needs only one round.
+    async fn map_if_crowded(&self, group: GroupKey, page: PageNo) -> Option<Arc<Mapped>> {
+        let (store, bottom) = (&self.store, self.extents(group).next()?);
+        let place = bottom.cache_key(self.database);
+        (!store.class().blocks_a_statement() && (store.is_crowded() || store.is_loading::<Mapped>(place)))
+            .then_some(())?;
+        let is_coming = store.is_loading::<Block>(place) || store.has_sent_for(self.database, bottom);
+        if needs_its_seal(bottom, true) || is_coming || self.has_cached(bottom) {
+            return None;
+        }
+        if let Some(mapped) = store.mapped(self.database, bottom).await {
+            return Some(mapped);
+        }
+        // Prefetches may come to share it.
+        let reader = Self { store: store.in_class(ReadClass::Prefetch), ..self.clone() };
+        let fetch = async move { reader.fetch_map(group, page).await.map(Mapped::from).ok_or_else(absent) };
+        store.load(place, |_| fetch).await.ok()
     }
 
     pub(super) async fn pick_from(&self, group: GroupKey, page: PageNo) -> Option<Option<Entry>> {

@@ -45,7 +45,6 @@ const LINE_TIME: Duration = Duration::from_millis(50);
 const BACKLOG_READS_MIN: u64 = 32;
 /// A team with more reads than this waiting has asked for over a window of groups beyond those in flight.
 const FLOOD_READS: u64 = 256;
-const FUTILE_HEDGE_BYTES_MIN: u64 = 64 << 10;
 
 impl Flow for TeamId {}
 
@@ -88,7 +87,7 @@ struct State {
     awaited_bytes: BTreeMap<TeamId, u64>,
     /// Without speculative reads.
     waiting_by_tenant: BTreeMap<TeamId, u64>,
-    /// How many of each database's prefetches are waiting.
+    /// The bytes of each database's prefetches that are waiting.
     prefetches: BTreeMap<DatabaseId, u64>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
@@ -169,6 +168,20 @@ impl Scheduler {
             && self.0.lock().waiting_by_tenant.get(&tenant).is_some_and(|&reads| reads > FLOOD_READS)
     }
 
+    /// Whether a large read of this class would wait long for the link, and small ones wouldn't.
+    pub fn is_crowded(&self, class: ReadClass) -> bool {
+        let state = self.0.lock();
+        // The link carries the calm part in about a round. Databases take turns, so one's backlog alone holds up no other.
+        let round = state.window.calm_bytes();
+        let backlog = || state.prefetches.values().map(|&bytes| bytes.min(round / 3)).sum::<u64>();
+        match class {
+            _ if state.window.is_throttled() => false,
+            ReadClass::Prefetch => backlog() > round / 2,
+            ReadClass::Speculative => state.window.spare_bytes() == 0,
+            ReadClass::LockHolder | ReadClass::Demand | ReadClass::Background => false,
+        }
+    }
+
     pub fn spare_bytes(&self) -> u64 {
         self.0.lock().window.spare_bytes()
     }
@@ -232,7 +245,7 @@ impl State {
     fn enter(&mut self, number: Number, request: Request, lane: Lane, caller: oneshot::Sender<()>) {
         let Request { tenant, class, database, bytes, .. } = request;
         if class == ReadClass::Prefetch {
-            *self.prefetches.entry(database).or_default() += 1;
+            *self.prefetches.entry(database).or_default() += bytes;
         }
         if class.blocks_a_statement() {
             *self.blocked_bytes.entry(tenant).or_default() += bytes;
@@ -251,7 +264,7 @@ impl State {
     fn leave(&mut self, number: Number) -> Option<(Request, oneshot::Sender<()>)> {
         let (request, _, caller) = self.waiting.remove(&number)?;
         if request.class == ReadClass::Prefetch {
-            take_off(&mut self.prefetches, request.database, 1);
+            take_off(&mut self.prefetches, request.database, request.bytes);
         }
         if request.class != ReadClass::Speculative {
             take_off(&mut self.waiting_by_tenant, request.tenant, 1);
@@ -339,11 +352,7 @@ impl Ticket {
         if self.lane != Lane::Awaited {
             return state.window.has_room_for_hedges(self.lane);
         }
-        // Its statement would only go on to wait for the queued pages, and a second copy takes the link from those.
-        let is_futile = self.request.bytes > FUTILE_HEDGE_BYTES_MIN
-            && state.prefetches.contains_key(&self.request.database);
-        !is_futile
-            && (state.window.has_room_for_hedges(self.lane) || state.asks_for_little(self.request.tenant, 0))
+        state.window.has_room_for_hedges(self.lane) || state.asks_for_little(self.request.tenant, 0)
     }
 
     /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.

@@ -88,7 +88,7 @@ fn the_more_urgent_class_of_a_lane_goes_first_and_the_other_does_not_starve() {
     {
         let tickets = classes.into_iter().flat_map(|class| (0..200).map(move |_| class));
         let tickets =
-            tickets.map(|class| (class, scheduler.join(request(NOISY, class, 1, 1 << 16)))).collect();
+            tickets.map(|class| (class, scheduler.join(request(NOISY, class, 1, 1 << 17)))).collect();
         drop(gate);
         let order = order(tickets);
         assert_eq!(classes.map(|class| order[..160].iter().filter(|&&it| it == class).count()), [32, 128]);
@@ -106,7 +106,7 @@ fn a_window_full_of_awaited_reads_leaves_background_work_a_part() {
 #[test]
 fn a_promoted_read_overtakes_and_runs_once_and_an_abandoned_one_never() {
     let (scheduler, filler, gate) = full_ahead();
-    let join = |label| (label, scheduler.join(request(NOISY, ReadClass::Prefetch, 1, 1 << 16)));
+    let join = |label| (label, scheduler.join(request(NOISY, ReadClass::Prefetch, 1, 1 << 17)));
     let mut tickets: Vec<_> = (0..5).map(join).collect();
     tickets[4].1.promote(ReadClass::Demand);
     assert!(is_called(&mut tickets[4].1));
@@ -131,7 +131,22 @@ fn no_backlog_of_prefetches_or_guesses_delays_an_awaited_read_or_a_leaf_or_their
             assert!(is_called(&mut read) && read.has_slack());
         }
     }
-    assert!(!ahead(QUIET, ReadClass::Demand).has_slack(), "its own database's prefetches are queued");
+    assert!(ahead(QUIET, ReadClass::Demand).has_slack(), "though its own database's prefetches are queued");
+}
+
+#[test]
+fn the_link_is_crowded_for_prefetches_only_by_the_backlogs_of_several_databases() {
+    let classes = [ReadClass::Demand, ReadClass::Prefetch, ReadClass::Speculative, ReadClass::Background];
+    assert_eq!(classes.map(|class| scheduler(WINDOW_BYTES).is_crowded(class)), [false; 4]);
+    let (scheduler, _filler, _gate) = full_ahead();
+    let join = |database, bytes| scheduler.join(request(QUIET, ReadClass::Prefetch, database, bytes));
+    let crowded = || classes.map(|class| scheduler.is_crowded(class));
+    let _scan = [join(1, 100 * WINDOW_BYTES), join(2, WINDOW_BYTES / 8)];
+    assert_eq!(crowded(), [false, false, true, false]);
+    let more = join(2, WINDOW_BYTES / 8);
+    assert_eq!(crowded(), [false, true, true, false]);
+    drop(more);
+    assert!(!scheduler.is_crowded(ReadClass::Prefetch));
 }
 
 #[test]

@@ -39,8 +39,8 @@ const CALM_DELAY_TARGET: Duration = Duration::from_millis(20);
 const CALM_BODY_BYTES_PER_S: f64 = 50e6;
 /// The calm part is at least one in this many of the window, so a store whose every body is slow starves nothing.
 const CALM_PARTS_MAX: u64 = 8;
-/// A read of up to this size takes nothing of the link to speak of.
-const SMALL_BYTES_MAX: u64 = 24 << 10;
+/// A read of up to this size, such as a sheet of the directory, takes little of the link.
+const SMALL_BYTES_MAX: u64 = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -131,7 +131,7 @@ impl Window {
     }
 
     /// It leaves awaited reads some of the memory.
-    fn calm_bytes(&self) -> u64 {
+    pub fn calm_bytes(&self) -> u64 {
         self.calm_bytes.min(self.link_bytes).min(self.memory_bytes / 4 * 3).max(self.calm_bytes_min())
     }
 

@@ -71,8 +71,8 @@ pub fn outline_of(block: Extent) -> Extent {
     Extent { object: block.object.outline(), offset: 0, length: 1, ..block }
 }
 
-fn absent() -> Error {
-    Error::Unavailable("the tier has no sound outline".into())
+pub fn absent() -> Error {
+    Error::Unavailable("there is no sound map of the block".into())
 }
 
 impl Store {

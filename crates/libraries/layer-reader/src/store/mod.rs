@@ -376,6 +376,11 @@ impl Store {
         self.class.serves_a_statement() && self.shared.scheduler.has_room_ahead(bytes)
     }
 
+    /// Whether a few rounds of small reads would get this handle a page sooner than one read of its whole group.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.shared.scheduler.is_crowded(self.class)
+    }
+
     pub fn work_bytes(&self) -> u64 {
         self.shared.options.work_bytes
     }

@@ -132,8 +132,8 @@ impl Runs {
         used
     }
 
-    /// A copy of a piece, if every run that it lies in has been sent for. One that is still queued isn't waited for.
-    async fn cut(&self, extent: Extent) -> Option<Bytes> {
+    /// The runs that a piece lies in, with its part of each, if all have been sent for.
+    fn sources(&self, extent: Extent) -> Option<Vec<(watch::Receiver<State>, Range<usize>)>> {
         let (wanted, mut sources) = (extent.range(), Vec::new());
         let mut reached = wanted.start;
         for (start, run) in overlapping(&mut self.0.lock(), extent.object, &wanted) {
@@ -144,7 +144,12 @@ impl Runs {
             sources.push((run.state.subscribe(), (reached - start) as usize..(end - start) as usize));
             reached = end;
         }
-        (reached == wanted.end).then_some(())?;
+        (reached == wanted.end).then_some(sources)
+    }
+
+    /// A copy of a piece. A run that is still queued isn't waited for.
+    async fn cut(&self, extent: Extent) -> Option<Bytes> {
+        let sources = self.sources(extent)?;
         let mut piece = Vec::with_capacity(extent.length as usize);
         for (mut state, within) in sources {
             let landed = state.wait_for(|state| !matches!(state, State::Sent)).await.ok()?.clone();
@@ -231,6 +236,11 @@ impl WarmUp {
 }
 
 impl Store {
+    /// Whether a warm-up's requests for all of a piece have been sent.
+    pub(crate) fn has_sent_for(&self, database: DatabaseId, extent: Extent) -> bool {
+        self.warm_ups().get(database).is_some_and(|warm_up| warm_up.runs.sources(extent).is_some())
+    }
+
     /// A piece that the cache lacks, if a warm-up has it or has sent for it, and it is sound.
     pub(crate) async fn warmed(&self, database: DatabaseId, key: &str, extent: Extent) -> Option<Bytes> {
         let warm_up = self.warm_ups().get(database)?;
