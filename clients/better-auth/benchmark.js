@@ -24,6 +24,7 @@ const { values: flags } = parseArgs({
     databases: text("100"),
     rate: text("4"),
     seed: text("1"),
+    idle: { type: "boolean", default: false },
   },
 });
 const [sizeMb, databases, rate, randomSeed] = ["size-mb", "databases", "rate", "seed"].map((name) => {
@@ -92,11 +93,13 @@ function report(name, waits, more = "") {
 
 await withCluster(flags.tidewell, flags.up.split(" ").filter(Boolean), async (cluster) => {
   let tenants;
-  const night = () => cluster.withFastStore(() => Promise.all(tenants.map(({ name }) => cluster.evict(name))));
+  const evict = ({ name }) => cluster.evict(name, flags.idle ? "aged" : true);
+  const night = () => cluster.withFastStore(() => Promise.all(tenants.map(evict)));
 
   // Open loop: a wait runs from the session's scheduled moment. Each page is then loaded again, warm.
   async function measure(name, choose) {
     const pages = await inTurn(tenants, (tenant) => tenant.plan(choose(tenant)));
+    if (flags.idle) await cluster.restartCaches();
     const count = async () => ({ ...(await cluster.storeStats()), sql: tenants.reduce((sum, it) => sum + it.requests, 0) });
     const before = await count();
     const timed = async (page, due) => (await page(), performance.now() - due);
@@ -110,7 +113,7 @@ await withCluster(flags.tidewell, flags.up.split(" ").filter(Boolean), async (cl
     const after = await count();
     const each = (field) => (after[field] - before[field]) / tenants.length;
     const store = `${each("get").toFixed(0)} GETs, ${(each("bytes_out") / 1e6).toFixed(1)} MB`;
-    report(`${name}, first page`, waits, `; each ${each("sql").toFixed(1)} requests, ${store}`);
+    report(`${flags.idle ? "idle" : "fully cold"}, ${name}, first page`, waits, `; each ${each("sql").toFixed(1)} requests, ${store}`);
     report(`${name}, the same page again`, await inTurn(pages, (page) => timed(page, performance.now())));
     await night();
   }

@@ -9,6 +9,9 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
+// For the other nodes to hear that restarted ones are back.
+const SETTLING_MS = 5000;
+
 async function call(method, url, { token, json, body = JSON.stringify(json) } = {}) {
   const headers = { ...(token && { authorization: `Bearer ${token}` }), ...(json && { "content-type": "application/json" }) };
   const response = await fetch(url, { method, headers, body, duplex: "half" });
@@ -17,6 +20,8 @@ async function call(method, url, { token, json, body = JSON.stringify(json) } = 
   return text && JSON.parse(text);
 }
 
+const readManifest = (dir) => readFile(join(dir, "cluster.json")).then(JSON.parse, () => null);
+
 // Runs `work` on a new cluster, and removes the cluster afterwards.
 export async function withCluster(binary, upFlags, work) {
   const dir = await mkdtemp(join(tmpdir(), "better-auth-"));
@@ -24,8 +29,8 @@ export async function withCluster(binary, upFlags, work) {
   const ended = once(up, "exit");
   try {
     for (;;) {
-      const manifest = await readFile(join(dir, "cluster.json")).then(JSON.parse, () => null);
-      if (manifest) return await work(new Cluster(manifest));
+      const manifest = await readManifest(dir);
+      if (manifest) return await work(new Cluster(dir, manifest));
       assert.equal(up.exitCode, null, "the cluster didn't start");
       await sleep(100);
     }
@@ -37,7 +42,8 @@ export async function withCluster(binary, upFlags, work) {
 }
 
 class Cluster {
-  constructor(manifest) {
+  constructor(dir, manifest) {
+    this.dir = dir;
     this.manifest = manifest;
   }
 
@@ -56,8 +62,19 @@ class Cluster {
     return { url: `${this.manifest.url}/db/${name}/`, authToken: token };
   }
 
-  evict(name) {
-    return this.#admin("POST", `databases/${name}/suspend`, { json: { evict: true } });
+  // With "aged", its foothold stays.
+  evict(name, evict = true) {
+    return this.#admin("POST", `databases/${name}/suspend`, { json: { evict } });
+  }
+
+  // Ends every compute and page server, and waits until `tidewell up` has started them again.
+  async restartCaches() {
+    const pids = async () =>
+      (await readManifest(this.dir)).nodes.filter(({ role }) => ["compute", "page"].includes(role)).map(({ pid }) => pid);
+    const old = await pids();
+    for (const pid of old) process.kill(pid);
+    while ((await pids()).some((pid) => old.includes(pid))) await sleep(100);
+    await sleep(SETTLING_MS);
   }
 
   storeStats() {

@@ -25,6 +25,7 @@
 - [Databases share parsed schemas](shared-connections.md)
 - [Signposts: a row through an index in two rounds](signposts.md)
 - [Outlines, and single leaves from the store and the tier](single-leaves.md)
+- [On a full link, a cold prefetch reads slots first](slots-first.md)
 - [One store client](store-client.md)
 - [Laying pages out in tree order](tree-order.md)
 - [What a wake costs](wake-cost.md)

@@ -1,0 +1,64 @@
+# On a full link, a cold prefetch reads slots first
+
+**Problem.** At 8 GiB with 200 MB/s, a fully cold new user's first page was no better than in 0.3.0, and a first answer missed its 900 ms. Times are p50 / p99 in ms.
+These are from a quiet machine, with five cores for each cluster, and `tracker` and `market` at 1.7 sessions a second. Each has 48 sessions of new users, or 24 after an import.
+
+| | 0.3.0 | b24ee4d9 |
+| --- | --- | --- |
+| a new user's first answer | 914 / 1,660 | 567 / 915 |
+| first page, and MB | 4,016 / 9,069, 197 | 4,833 / 9,503, 161 |
+| the same after an import | 9,372 / 13,304, 235 | 5,038 / 6,447, 146 |
+| a new user's with 1 GB/s | 1,418 / 1,993, 487 | 1,272 / 1,821, 377 |
+
+## Where the time went
+
+| a new user's first page | typical | slowest |
+| --- | --- | --- |
+| the limit: five or six wide rounds of the store, with no bytes | about 1,400 | about 1,700 |
+| with 1 GB/s, where reads hardly queue | 1,272 | 1,821 |
+| with 200 MB/s | 4,833 | 9,503 |
+| so the wait for the link is | 74% | 81% |
+
+The storm asks for 274 MB/s on average and twice that at its peak. [Lanes](lanes.md) only choose who waits. Disks play no part, and a session's CPU is about a second, spread over all roles and its five seconds.
+
+## The design
+
+A prefetch that would queue for long fetches its block's slots instead. It then fetches the page that it wants, beside the sheets of the directory that check those slots. The result is the map that an [outline](single-leaves.md) would have, so the group's leaves are then read singly.
+A level of a first page takes three rounds in place of one, and about 10 KB for each group in place of 600. So demand gives way until the queue is short.
+
+[Lanes](lanes.md#the-result) and [joins](joins.md#not-built-part-of-a-group) both passed this over for its rounds. **That was a wrong guess:** on a full link, the queue was already longer than two rounds.
+
+### Invariants
+
+1. Fetched slots are used only once they have passed an outline's checks. Any failure reads the block whole.
+2. A read that a statement is blocked on never waits for a map. It uses one that has landed, and otherwise fetches its group.
+3. Scans, fills, checkpoints and reads past the tier take whole groups, as before.
+4. A commit may rest on a leaf of a block that is garbled elsewhere. The slots and the leaf came from the store itself, so the salvage of that block accepts both again.
+
+| event | what it does |
+| --- | --- |
+| a restore | Nothing: a map is of one immutable block |
+| a fail-over | Maps are only in memory, and go with the process |
+| an erasure or an eviction | Maps go with the database's cache, and one that is on its way is disowned like any transfer |
+| a token | Nothing |
+| a budget | Maps count in the cache, and their reads go through the scheduler. A store that limits requests turns this off |
+
+## What was tried
+
+One run of 24 new users each, on four cores of a machine at a load of 30 to 50, with no earlier days beyond two. Each p99 is the slowest.
+
+| a prefetch goes by slots | 200 MB/s: first answer | first page | later page | MB, requests | 1 GB/s: first page | first answer |
+| --- | --- | --- | --- | --- | --- | --- |
+| never | see above | | | | 1,356 / 1,870 | 478 / 752 |
+| when a round's bytes are waiting, and blocked reads join it | 593 / 896 | 3,107 / 4,456 | 207 / 4,530 | 130, 1,297 | | |
+| whenever it would wait at all, likewise | 601 / 863 | 3,047 / 3,777 | 32 / 2,076 | 117, 1,578 | | |
+| the same, and blocked reads don't join | 627 / 929 | 3,021 / 3,973 | 18 / 1,829 | 115, 1,708 | | |
+| the same, and blocked reads keep their hedges | 528 / 827 | 2,767 / 3,815 | 25 / 2,167 | 122, 1,604 | 1,435 / 1,949 | 475 / 633 |
+| when a round's bytes are waiting, likewise | | | | | 1,156 / 1,539 | 374 / 589 |
+
+In the fifth row at 200 MB/s, only the hot set's first part was urgent. Going by slots at once is best on a full link, and worse than never on a free one. So the threshold is half a round.
+
+A trace of every read showed two more faults.
+
+- **The head went unhedged.** A blocked read lost its hedge while its own database had a prefetch waiting, and a hot set's pages are such a prefetch from the wake's first moment. Two of the three slowest first answers had all three rounds unhedged. That rule is deleted: blocked reads now take 11 MB a session, so their copies cost little.
+- **Sheets queued behind groups.** They have 30 to 60 KB, and waited up to 380 ms and went unhedged. The small lane now takes reads of up to 64 KiB.
