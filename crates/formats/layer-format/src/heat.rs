@@ -27,6 +27,8 @@ const EVEN_INDEX_ODDS: f32 = 9.0;
 const REACH_SHARE: f32 = 0.85;
 /// What is left of one wait of a first page after about 55 sessions.
 const USED_WAITS_MIN: f32 = 0.003;
+/// Wakes that count for less than this don't show that a tree is unused.
+const TELLING_SESSIONS_MIN: f32 = 0.9;
 const TREES_MAX: usize = 512;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,10 +104,12 @@ impl Heat {
         self.trees.is_empty()
     }
 
-    /// Whether recent sessions have used a tree. Before the first, any may be.
+    /// Whether recent sessions have used a tree. Before the first, any may be, whatever a few jobs have written.
     pub fn may_use(&self, tree: Tree) -> bool {
         let seen = self.trees.iter().find(|&&(root, _)| root == tree.root);
-        self.is_a_guess() || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
+        self.is_a_guess()
+            || self.sessions < TELLING_SESSIONS_MIN
+            || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
     }
 
     /// The waits that a session is spared for each MB of each band, given the bands' sizes. It never rises with distance,
@@ -168,6 +172,16 @@ mod tests {
         assert!(rows[BANDS - 1] < rows[0] / 3.0, "{rows:?}");
         let [rows, unread] = after(17);
         assert!(rows[BANDS - 1] < unread[0], "{rows:?} and {unread:?}");
+    }
+
+    #[test]
+    fn a_job_that_writes_one_tree_rules_out_no_other_and_a_session_does() {
+        let [written, other] = [2, 3].map(|root| Tree { root: PageNo(root), grows_right: true });
+        let mut heat = Heat::default();
+        for (share, may_use_other) in [(0.02, true), (0.02, true), (1.0, false)] {
+            heat.add_session(share, [(written, 0, 0.3)].into_iter());
+            assert_eq!([written, other].map(|tree| heat.may_use(tree)), [true, may_use_other]);
+        }
     }
 
     #[test]

@@ -4,9 +4,14 @@ use super::{NAME, PATIENT, Shop, play};
 
 const ONE_ROW: &str = "UPDATE wide SET n = 1 WHERE id = 680";
 
-/// The highest byte of the first slot's page number, in the block that these bytes end in.
+/// The highest byte of the first slot's page number, in the block that these bytes end in. A hot set may have a copy of the
+/// row too, which is in no block.
 fn first_slot(before: &[u8]) -> usize {
-    before.windows(4).rposition(|it| it == b"TWb2").unwrap() + 11
+    match before.windows(4).rposition(|it| it == b"TWb2") {
+        Some(block) => block + 11,
+        None if before.windows(4).any(|it| it == b"TWho") => before.len(),
+        None => panic!("the row is neither in a block nor in a hot set"),
+    }
 }
 
 impl Shop<'_> {
