@@ -37,10 +37,11 @@ pub async fn cover_blocks(
         if shelf.store.has_word_on_piece(object, block.offset, WORD_TIME) {
             return Ok(());
         }
-        match shelf.store.confirm_piece(object, (block.offset, block.length)).await {
-            Err(error) if error.is_damage() => Ok(reliance.hear_of(&error)),
-            outcome => outcome,
-        }
+        let outcome = shelf.store.confirm_piece(object, (block.offset, block.length)).await;
+        outcome.or_else(|error| {
+            reliance.hear_of(&error);
+            if error.is_damage() { Ok(()) } else { Err(error) }
+        })
     };
     let read_all = async {
         let (from, to) = (since.max(epoch.start.position), head.reference.position);
