@@ -63,6 +63,20 @@ impl Layout {
         Some(parse_cell(bytes, u16_at(bytes, self.pointers + 2 * index)?, self.by_rowid, self.is_leaf)?.0)
     }
 
+    /// The page from the start of a cell on.
+    #[inline]
+    pub fn bytes_from<'a>(&self, bytes: &'a [u8], index: usize) -> Option<&'a [u8]> {
+        bytes.get(u16_at(bytes, self.pointers + 2 * index)?..)
+    }
+
+    /// The bytes of a cell that has a payload, and its first overflow page, or 0.
+    #[inline]
+    pub fn row_bytes<'a>(&self, bytes: &'a [u8], index: usize) -> Option<(&'a [u8], u32)> {
+        let at = u16_at(bytes, self.pointers + 2 * index)?;
+        let (cell, size) = parse_cell(bytes, at, self.by_rowid, self.is_leaf)?;
+        Some((bytes.get(at..at + size)?, cell.payload?.first_overflow))
+    }
+
     /// An interior page has one more child than cells.
     #[inline]
     pub fn child(&self, bytes: &[u8], index: usize) -> Option<u32> {

@@ -24,6 +24,7 @@ pub fn long_varint(value: i64) -> [u8; 9] {
 }
 
 /// Takes one of SQLite's variable-length integers off the front of `bytes`.
+#[inline]
 pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let (value, length) = read_varint(bytes)?;
     *bytes = &bytes[length..];

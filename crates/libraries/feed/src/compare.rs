@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use tidewell_core::PastCommit;
 
+use crate::children::Children;
 use crate::history::{Error, History};
 use crate::pages::Pages;
 use crate::table::Table;
@@ -11,6 +12,8 @@ use crate::walk::{Entry, Front, Walk};
 
 /// A reader stops once it has fetched this much, so that no call lasts long.
 const FETCHED_BYTES_MAX: usize = 32 << 20;
+/// More suspects are found sooner by going through a page's children.
+const FEW_MAX: usize = 16;
 
 /// The pages below which something may have changed.
 pub struct Suspects {
@@ -68,7 +71,7 @@ impl Comparison {
         table: &Table,
     ) -> Result<Found, H::Error> {
         loop {
-            self.skip_what_is_shared(suspects)?;
+            self.skip_what_is_shared(suspects, pages.children())?;
             let (old, new) = (self.old.front()?, self.new.front()?);
             let [old_tree, new_tree] =
                 [&old, &new].map(|it| if let Front::Tree(it) = it { Some(*it) } else { None });
@@ -102,9 +105,10 @@ impl Comparison {
         }
     }
 
-    fn skip_what_is_shared(&mut self, suspects: &Suspects) -> Result<(), Error> {
+    fn skip_what_is_shared(&mut self, suspects: &Suspects, children: &mut Children) -> Result<(), Error> {
+        let few = suspects.pages.as_deref().filter(|it| it.len() <= FEW_MAX);
         loop {
-            self.old.skip_shared_children(&mut self.new, |child| suspects.has(child));
+            self.old.skip_shared_children(&mut self.new, |child| suspects.has(child), (few, children));
             self.old.skip_shared_rows(&mut self.new, |chain| suspects.has(chain));
             let is_shared = match (self.old.front()?, self.new.front()?) {
                 (Front::Tree(old), Front::Tree(new)) => old == new && !suspects.has(old),

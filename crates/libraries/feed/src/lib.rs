@@ -14,9 +14,10 @@
 //! | `compare` | the rows in which two trees differ |
 //! | `schema` | the tables at a position |
 //! | `table`, `walk` | a table's columns and key, and a way through one tree |
-//! | `pages`, `value` | pages at each position, and the values in records |
+//! | `pages`, `children`, `value` | pages at each position, their children, and the values in records |
 //! | `history` | what is read, and how that fails |
 
+mod children;
 mod compare;
 mod filter;
 mod history;

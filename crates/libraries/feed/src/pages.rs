@@ -10,6 +10,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tidewell_core::{Content, PageChange, PageNo, PastCommit, Position};
 
+use crate::children::Children;
 use crate::history::{Error, History};
 
 /// For a reader that is given no other limit.
@@ -31,6 +32,7 @@ pub struct Known {
     page_counts: Vec<u32>,
     /// The oldest first. Each page's first is the base's.
     versions: FxHashMap<u32, Vec<Version>>,
+    children: Children,
     /// The one commit may have changed any page.
     may_all_differ: bool,
     held_bytes: usize,
@@ -40,12 +42,13 @@ pub struct Known {
 
 impl Default for Known {
     fn default() -> Self {
-        let (commits, page_counts, versions) = Default::default();
+        let (commits, page_counts, versions, children) = Default::default();
         Self {
             base: Position(0),
             commits,
             page_counts,
             versions,
+            children,
             may_all_differ: false,
             held_bytes: 0,
             held_bytes_max: HELD_BYTES_MAX,
@@ -82,6 +85,23 @@ struct Version {
 impl Version {
     fn fetched_at(since: Position) -> Self {
         Self { since, change: None, image: None }
+    }
+}
+
+/// Pages to fetch, by the positions to fetch them at. The fetch needs no reader, so it can go on beside one.
+#[derive(Default)]
+pub struct Lacking(BTreeMap<Position, Vec<PageNo>>);
+
+type Fetched = Vec<(PageNo, Position, Bytes)>;
+
+impl Lacking {
+    pub async fn fetch<H: History>(self, history: &H) -> Result<Fetched, H::Error> {
+        let mut fetched = Vec::new();
+        for (at, pages) in self.0 {
+            let images = history.read(at, pages.clone()).await?;
+            fetched.extend(pages.into_iter().zip(images).map(|(page, image)| (page, at, image)));
+        }
+        Ok(fetched)
     }
 }
 
@@ -146,6 +166,10 @@ impl<'h, H: History> Pages<'h, H> {
         self.known.versions.entry(page).or_insert_with(unknown)
     }
 
+    pub fn children(&mut self) -> &mut Children {
+        &mut self.known.children
+    }
+
     pub fn page_count(&self, at: Position) -> u32 {
         self.known.page_counts[(at.0 - self.known.base.0) as usize]
     }
@@ -175,29 +199,28 @@ impl<'h, H: History> Pages<'h, H> {
         self.lacking(page, at).is_some()
     }
 
-    /// Fetches what the first of these pages need, together. It passes over any that doesn't exist.
-    pub async fn prefetch(&mut self, pages: Vec<(u32, Position)>) -> Result<(), H::Error> {
+    /// What the first of these pages need. It passes over any that doesn't exist.
+    pub fn lacking_of(&mut self, pages: Vec<(u32, Position)>) -> Lacking {
         self.stay_small();
+        let (count_max, mut all) = (FETCH_BYTES_MAX / self.history.page_size().bytes(), Lacking::default());
         let lacking =
             pages.into_iter().filter_map(|(page, at)| Some((self.lacking(page, at)?, PageNo(page))));
-        let lacking = Vec::from_iter(lacking);
-        let mut by_position = BTreeMap::<_, Vec<_>>::new();
-        for (at, page) in lacking.into_iter().take(FETCH_BYTES_MAX / self.history.page_size().bytes()) {
-            by_position.entry(at).or_default().push(page);
-        }
-        for (at, pages) in by_position {
-            self.fetch(at, pages).await?;
-        }
+        lacking.take(count_max).for_each(|(at, page)| all.0.entry(at).or_default().push(page));
+        all
+    }
+
+    /// Fetches that together.
+    pub async fn prefetch(&mut self, pages: Vec<(u32, Position)>) -> Result<(), H::Error> {
+        let fetched = self.lacking_of(pages).fetch(self.history).await?;
+        self.keep(fetched);
         Ok(())
     }
 
-    async fn fetch(&mut self, at: Position, pages: Vec<PageNo>) -> Result<(), H::Error> {
-        let images = self.history.read(at, pages.clone()).await?;
-        for (page, image) in pages.into_iter().zip(images) {
+    pub fn keep(&mut self, fetched: Fetched) {
+        for (page, at, image) in fetched {
             self.fetched_bytes += image.len();
             self.hold(page.0, at, image);
         }
-        Ok(())
     }
 
     /// A comparison needs a page's last two versions, so the one before those goes.
@@ -258,7 +281,10 @@ impl<'h, H: History> Pages<'h, H> {
             let Version { since, change, image } = &versions[index_at(versions, at)];
             match change {
                 _ if image.is_some() => drop(needed.pop()),
-                None => self.fetch(*since, vec![PageNo(page)]).await?,
+                None => {
+                    let fetched = Lacking([(*since, vec![PageNo(page)])].into()).fetch(self.history).await?;
+                    self.keep(fetched);
+                }
                 Some(change) => match self.apply(change, since.previous())? {
                     Ok(image) => self.hold(page, at, image),
                     Err(source) => needed.push((source, since.previous())),

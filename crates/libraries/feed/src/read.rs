@@ -150,26 +150,34 @@ pub async fn read<H: History>(
             run_bytes = RUN_BYTES[1].min(2 * run_bytes);
         }
         let (run, passed) = reader.pages.run_at(position);
-        let commits = &run[passed..run.len().min(passed + (wanted.to.0 - position.0) as usize)];
-        let mut prefetched = 0;
-        for (number, commit) in commits.iter().enumerate() {
-            if reader.sink.is_full() || position > base && reader.should_stop() {
+        let mut commits = &run[passed..run.len().min(passed + (wanted.to.0 - position.0) as usize)];
+        if reader.sink.is_full() {
+            break;
+        }
+        let (mut count, pages) = first_stretch(commits, position, &schema);
+        reader.pages.prefetch(pages).await?;
+        while let Some(stretch) = commits.split_off(..count).filter(|it| !it.is_empty()) {
+            let next_pages;
+            (count, next_pages) = first_stretch(commits, Position(position.0 + count as u64), &schema);
+            let fetching = reader.pages.lacking_of(next_pages).fetch(history);
+            let reading = async {
+                for commit in stretch {
+                    if reader.sink.is_full() || position > base && reader.should_stop() {
+                        return Ok(false);
+                    }
+                    position = position.next();
+                    if !reader.commit(commit, position, &mut schema, (definitions, wanted)).await? {
+                        return Ok(false);
+                    }
+                }
+                Ok::<_, H::Error>(true)
+            };
+            // The next stretch's pages come meanwhile. If they don't, the commit that needs them finds out why.
+            let (fetched, goes_on) = tokio::join!(biased; fetching, reading);
+            reader.pages.keep(fetched.unwrap_or_default());
+            if !goes_on? {
                 return Ok(reader.place);
             }
-            position = position.next();
-            if number == prefetched {
-                prefetched += reader.prefetch(&commits[number..], position, &schema).await?;
-            }
-            let old = schema.clone();
-            if commit.touched.as_ref().is_none_or(|touched| touched.0.iter().any(|it| it.0 == SCHEMA_ROOT)) {
-                schema = Schema::at(&mut reader.pages, position, definitions, wanted.tables).await?.into();
-            }
-            let part = reader.place.part.take().or(Some(Part::default()));
-            reader.place = Place { position, committed_at: commit.timestamp, part };
-            if !reader.transaction([&old, &schema], &Suspects::of(commit)).await? {
-                return Ok(reader.place);
-            }
-            reader.pages.pass(commit, position);
         }
     }
     Ok(reader.place)
@@ -177,6 +185,22 @@ pub async fn read<H: History>(
 
 /// The pages of so many commits are fetched together, unless they come to this many sooner.
 const PREFETCHED_MAX: usize = 512;
+
+/// How many of the commits after `after` are fetched for together, and the pages that those have touched in the schema's tables.
+fn first_stretch(commits: &[PastCommit], after: Position, schema: &Schema) -> (usize, Vec<(u32, Position)>) {
+    let (mut seen, mut pages, mut count) = (FxHashSet::default(), Vec::new(), 0);
+    for (before, commit) in (after.0..).map(Position).zip(commits).take(PREFETCHED_MAX) {
+        count += 1;
+        // A large commit is read in parts, and each fetches for itself.
+        let touched = commit.touched.iter().filter(|it| it.0.len() <= PREFETCHED_MAX).flat_map(|it| &it.0);
+        let wanted = touched.filter(|(root, page)| schema.by_root.contains_key(root) && seen.insert(*page));
+        pages.extend(wanted.map(|&(_, page)| (page, before)));
+        if pages.len() >= PREFETCHED_MAX {
+            break;
+        }
+    }
+    (count, pages)
+}
 
 struct Reader<'a, H, S> {
     pages: Pages<'a, H>,
@@ -225,27 +249,25 @@ impl<H: History, S: Sink> Reader<'_, H, S> {
         self.place.part.as_mut().expect("a transaction is being read")
     }
 
-    /// Fetches the pages that the first few commits have touched in the schema's tables, and gives how many commits those are.
-    async fn prefetch(
+    /// Reads the rest of the commit at `position`, and gives whether it has got to the end.
+    async fn commit(
         &mut self,
-        commits: &[PastCommit],
-        first: Position,
-        schema: &Schema,
-    ) -> Result<usize, H::Error> {
-        let (mut seen, mut pages, mut count) = (FxHashSet::default(), Vec::new(), 0);
-        for (at, commit) in (first.0..).map(Position).zip(commits).take(PREFETCHED_MAX) {
-            count += 1;
-            // A large commit is read in parts, and each fetches for itself.
-            let touched =
-                commit.touched.iter().filter(|it| it.0.len() <= PREFETCHED_MAX).flat_map(|it| &it.0);
-            let wanted =
-                touched.filter(|(root, page)| schema.by_root.contains_key(root) && seen.insert(*page));
-            pages.extend(wanted.map(|&(_, page)| (page, at.previous())));
-            if pages.len() >= PREFETCHED_MAX {
-                break;
-            }
+        commit: &PastCommit,
+        position: Position,
+        schema: &mut Arc<Schema>,
+        (definitions, wanted): (&Definitions, &Wanted<'_>),
+    ) -> Result<bool, H::Error> {
+        let old = schema.clone();
+        if commit.touched.as_ref().is_none_or(|touched| touched.0.iter().any(|it| it.0 == SCHEMA_ROOT)) {
+            *schema = Schema::at(&mut self.pages, position, definitions, wanted.tables).await?.into();
         }
-        self.pages.prefetch(pages).await.map(|()| count)
+        let part = self.place.part.take().or(Some(Part::default()));
+        self.place = Place { position, committed_at: commit.timestamp, part };
+        let is_complete = self.transaction([&old, schema], &Suspects::of(commit)).await?;
+        if is_complete {
+            self.pages.pass(commit, position);
+        }
+        Ok(is_complete)
     }
 
     fn open(&mut self) {

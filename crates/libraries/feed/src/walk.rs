@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tidewell_core::Position;
 use tidewell_sqlite_file::{Cell, Header, Layout, next_overflow};
 
+use crate::children::Children;
 use crate::history::{Error, History};
 use crate::pages::Pages;
 
@@ -95,7 +96,13 @@ impl Walk {
     }
 
     /// Steps both walks over the children that their pages share, unless `is_suspect`. Most of a commit's steps are these.
-    pub fn skip_shared_children(&mut self, other: &mut Self, is_suspect: impl Fn(u32) -> bool) {
+    /// `few` has all the suspects, if they are few.
+    pub fn skip_shared_children(
+        &mut self,
+        other: &mut Self,
+        is_suspect: impl Fn(u32) -> bool,
+        (few, children): (Option<&[u32]>, &mut Children),
+    ) {
         let has_only_children = |frame: &&mut Frame| frame.layout.by_rowid && !frame.layout.is_leaf;
         let [Some(a), Some(b)] = [self, other].map(|walk| walk.frames.last_mut().filter(has_only_children))
         else {
@@ -105,7 +112,8 @@ impl Walk {
         // The last is left for `advance`, which then leaves the page.
         if std::ptr::eq(a_image, b_image) && a.step == b.step {
             let is_plain = |step: &usize| a.layout.child(a_image, *step).is_some_and(|it| !is_suspect(it));
-            a.step += (a.step..a.steps - 1).take_while(is_plain).count();
+            let listed = few.and_then(|few| children.first_of((a.number, &a.image, &a.layout), a.step, few));
+            a.step = listed.unwrap_or_else(|| a.step + (a.step..a.steps - 1).take_while(is_plain).count());
             b.step = a.step;
             return;
         }
@@ -126,10 +134,14 @@ impl Walk {
         };
         let (a_image, b_image) = (&a.image[..], &b.image[..]);
         let is_shared = |&(in_a, in_b): &(usize, usize)| {
-            let cell = a.layout.cell(a_image, in_a);
-            let chain = cell.as_ref().and_then(|it| it.payload.as_ref()).map(|it| it.first_overflow);
-            chain.is_some_and(|it| it == 0 || !is_suspect(it)) && cell == b.layout.cell(b_image, in_b)
+            let Some((bytes, chain)) = a.layout.row_bytes(a_image, in_a) else { return false };
+            (chain == 0 || !is_suspect(chain))
+                && b.layout.bytes_from(b_image, in_b).is_some_and(|it| it.starts_with(bytes))
         };
+        // Equal bytes are an equal row only on pages of one kind and size.
+        if (a.layout.by_rowid, a_image.len()) != (b.layout.by_rowid, b_image.len()) {
+            return;
+        }
         let count = (a.step..a.steps - 1).zip(b.step..b.steps - 1).take_while(is_shared).count();
         (a.step, b.step) = (a.step + count, b.step + count);
     }
