@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import cache
 from http.client import HTTPConnection, HTTPMessage, HTTPSConnection
 from sqlite3 import ProgrammingError
+from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
 from ._version import __version__
@@ -19,6 +20,24 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 _tls_context = cache(ssl.create_default_context)
 _inherited: list[HTTPConnection] = []
+
+
+class _Connection(HTTPConnection):
+    """Writes a request's head together with its body, since each write wakes the gateway."""
+
+    _body = b""
+
+    def endheaders(self, message_body: Any = None, *, encode_chunked: bool = False) -> None:
+        self._body = message_body or b""
+        super().endheaders()
+
+    def send(self, data: Any) -> None:
+        body, self._body = self._body, b""
+        super().send(data + body)
+
+
+class _TlsConnection(_Connection, HTTPSConnection):
+    pass
 
 
 class Http:
@@ -46,8 +65,8 @@ class Http:
 
     def _new_connection(self) -> HTTPConnection:
         if self._has_tls:
-            return HTTPSConnection(self._host, self._port or 443, timeout=_CONNECT_TIMEOUT_S, context=_tls_context())
-        return HTTPConnection(self._host, self._port or 80, timeout=_CONNECT_TIMEOUT_S)
+            return _TlsConnection(self._host, self._port or 443, timeout=_CONNECT_TIMEOUT_S, context=_tls_context())
+        return _Connection(self._host, self._port or 80, timeout=_CONNECT_TIMEOUT_S)
 
     def open(self) -> None:
         """Connects, unless it has a connection that the other side hasn't closed. It sends no request."""
