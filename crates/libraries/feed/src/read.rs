@@ -123,29 +123,17 @@ pub async fn read<H: History>(
         return Err(Error::NoSuchPlace.into());
     }
     let mut run_bytes = RUN_BYTES[usize::from(known.covers(base))];
-    let lacks_run = base < wanted.to && !known.covers(base) && Place::snapshot(from.as_ref(), base).is_none();
-    let first_run = async {
-        if lacks_run { history.commits(base, wanted.to, run_bytes).await.map(Some) } else { Ok(None) }
+    let place = match from {
+        Some(place) if known.covers(base) => place,
+        _ => {
+            let (page_count, committed_at) = history.describe(base).await?;
+            known.start_at(base, page_count);
+            let snapshot = Part { is_snapshot: true, ..Part::default() };
+            from.unwrap_or(Place { position: base, committed_at, part: Some(snapshot) })
+        }
     };
-    let opening = async {
-        let place = match from {
-            Some(place) if known.covers(base) => place,
-            _ => {
-                let (page_count, committed_at) = history.describe(base).await?;
-                known.start_at(base, page_count);
-                let snapshot = Part { is_snapshot: true, ..Part::default() };
-                from.unwrap_or(Place { position: base, committed_at, part: Some(snapshot) })
-            }
-        };
-        let schema = Schema::at(&mut Pages::new(history, known), base, definitions, wanted.tables).await?;
-        Ok::<_, H::Error>((place, Arc::new(schema)))
-    };
-    let (opened, first_run) = tokio::join!(opening, first_run);
-    let ((place, mut schema), mut pages) = (opened?, Pages::new(history, known));
-    if let Some(run) = first_run? {
-        pages.go_on(run.into());
-        run_bytes *= 2;
-    }
+    let mut pages = Pages::new(history, known);
+    let mut schema = Arc::new(Schema::at(&mut pages, base, definitions, wanted.tables).await?);
     schema.tables.iter().for_each(|(_, table)| sink.start(table, schema.header.encoding));
     let mut reader = Reader { pages, sink, place, is_open: false };
     if reader.place.is_in_snapshot() {

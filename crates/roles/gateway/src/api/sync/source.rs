@@ -1,6 +1,5 @@
 //! Reads a database's pages without waking it: from its page server if it has one, and otherwise from the store.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,6 @@ use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::page::{Describe, Description, PageError};
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{ChangedPages, CopyPages, ReadCommits};
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::api::sync::update::overtaken;
 use crate::failure::{Failure, Result};
@@ -170,10 +168,7 @@ impl Source<'_> {
                     .await
             }
             Origin::Stored { head, .. } => {
-                let view = gateway.read_stored(row, head.view(position)).await?;
-                // In a task of its own, so that pages are expanded beside the work on those that have come.
-                let read = AbortOnDropHandle::new(tokio::spawn(async move { view.read_all(pages).await }));
-                gateway.read_stored(row, ready(read.await.map_err(Failure::unavailable)?)).await
+                gateway.read_stored(row, async { head.view(position).await?.read_all(pages).await }).await
             }
             Origin::Nothing => unreachable!("it has no pages"),
         }
