@@ -32,5 +32,5 @@ A read-only token held nobody up, whatever its `BEGIN`. Neither driver's code ha
 ## What remains
 
 - One thread with two connections stalls for 10 s if both add rows to one table, as the changelog says. It also does if the second sends a write of over 64 KiB of SQL, or a change of schema other than a lone `CREATE`.
-- A rowid that an open transaction has chosen itself raises those of others, even if it then rolls back. That is a gap, but one near 2^63 uses up an `AUTOINCREMENT` table.
+- A rowid that an open transaction has chosen itself raises those of others, even if it then rolls back. That is a gap, but one near 2^63 used up an `AUTOINCREMENT` table. That is [fixed](../decisions/commits/claims.md#rowids-that-leap).
 - The server's `TRANSACTION_ABORTED` after a conflict doesn't name the conflict.

@@ -110,9 +110,36 @@ Leftovers hold only pages at durable positions of one history, so a restore or a
 | no copies of a row, 1.4 KB each, in the waiting futures; the request's head copied out of hyper's buffer | 36 |
 | the call served without hyper, as plain SQL is, which saves two buffers of 8 KB | 24.5 |
 
-A connection that has carried any other kind of request stays with hyper, and costs the middle figure.
+A connection that had carried any other kind of request stayed with hyper, and cost the middle figure. Hyper now gives it back at the next call for changes, once its own buffer is flushed. With `--reuse-connections`, in one run of each, that took a waiter from 37 KB to 19.
 
 Two more runs of the same build lie outside the manual's ranges. One with 2,000 databases had a round with 0.64 of the commits, and read one commit of every row at 25,000 a second, as the machine's other work surged. The other had 400,000 databases, and a compiler on the same cores. Its first list took 19 s, a consumer's p99 was 27 ms, and commits of one row came at 21,000 a second. During the team's wait the gateway used 11.5 ms of CPU a second, against 11.8 before it, and the cluster 155 against 212. With 2,000 databases a wait had added 4 to 5 ms to the gateway's.
+
+## Where a commit of one row goes
+
+A consumer read 30,000 such commits, 1,000 to a call, on four cores of a busy machine. A commit took 23 to 27 µs, of which the gateway computed for 19 to 22, and the rest was mostly the wait for the page server. Reading one page from memory, checking it and writing 330 bytes would take about 3.
+
+| share of the gateway's and the page server's CPU | |
+| --- | --- |
+| copying and checking pages, allocating, and counting references | 23% |
+| the kernel and the runtime | 20% |
+| walking trees: children, rows and the rest | 18% |
+| finding a page's version | 9% |
+| expanding stored pages, and decoding messages | 8% |
+| JSON | 4% |
+| all else, in pieces of under 1% | 18% |
+
+| design | commits a second, in turn with the old build | kept |
+| --- | --- | --- |
+| before, in twelve passes | 26,000 to 43,000, with a median of 36,000 | |
+| fetch the next 512 commits' pages while these are read; keep sorted lists of interior pages' children; parse only one of two equal rows | 42,000 to 55,000 in six passes, with a median of 47,000 | yes |
+| and fetch the first run beside the schema, and expand stored pages in tasks of their own | 28,000 to 56,000 in six passes, with a median of 45,000. A cold start was no shorter | no. It is the commit "Try a feed's first run beside its schema, and stored pages in tasks of their own" |
+| read two stretches side by side | Not built. A stretch needs its pages as the one before leaves them, so each reader would fetch every page and apply every difference. That is half of the work, so two would gain a third at most | |
+
+The three changes that were kept were timed only together. Nearly all of their gain is the overlap, since the gateway's CPU fell only from about 19 µs to 18. In the profile the scan of children went from 6% to 2%, and parsing rows from 6% to 4%. The largest items left are first touches of cold memory: the old page, its list of versions and the new page's block.
+
+**That still misses 50,000 in most passes,** on cores that share their caches with busy neighbours. `load feed` gave 43,000 against 25,000 in one run of each, and 53,000 against 44,000 at a limit of 10,000.
+
+**A cold database pays once, and not for each change.** With 100 ms for each request to the store, its first call took 0.5 to 0.6 s, which is about five trips that each name the next. Later calls took 21 to 26 ms. So 30,000 commits came at 22,000 to 24,000 a second. To average 50,000, the benchmark's 20,000 commits would have to come in 0.4 s, and its store takes 50 to 300 ms for each trip. No reader that keeps nothing for a sleeping database can do that.
 
 ## A second reading
 

@@ -43,4 +43,16 @@ In one run on four shared cores, a first load of 200,000 rows of 110 bytes took 
 
 ## Second reader
 
-The design is sound, and invariants 3 to 6 held [on real processes](../../measurements/shapes-parquet-and-budgets-tested.md). Invariant 1 failed in UTF-16 databases, and a filter could outrun its time within one row. Both are fixed. A browser can still keep its team's four turns at filtering busy, for about 10 s a call.
+The design is sound, and invariants 3 to 6 held [on real processes](../../measurements/shapes-parquet-and-budgets-tested.md). Invariant 1 failed in UTF-16 databases, and a filter could outrun its time within one row. Both are fixed.
+
+## Costly filters
+
+A browser could keep its team's four turns at filtering busy, for about 10 s a call. A client's own filter is now *costly* if its tokens and patterns' bytes, times the answer's bytes, are over 2^27. Those get one of a team's turns. They hold their rows while they wait, so the ninth in line gets `OVERLOADED`.
+
+| option | why not |
+| --- | --- |
+| One turn for each token | A browser can ask its server for more tokens, and all the users of a public shape may share one |
+| Try each filter for a moment, and then move it to a slow line | Each call of a flood would still cost that moment, and a row can't be interrupted |
+| Refuse costly filters | The estimate is an upper bound, and a first load with a long `IN` list passes it |
+
+An honest filter that is costly can still wait behind a hostile one of its team. Live updates have few rows, so they are seldom costly.

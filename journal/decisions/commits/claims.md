@@ -88,8 +88,66 @@ At `SERIALIZABLE`, PostgreSQL's `shop` made 545 and 674, and 23% and 65% of its 
 
 The goal was 0.6, and the figures in bold miss it.
 
-- `cart` pays for the order of rowids: a short cart commits after a long one that began before it.
-- Drizzle on Tidewell is slower than SQLAlchemy on the same server, and faster on PostgreSQL. So the likely cause is the cost of `fetch` for each statement. That wasn't profiled, and no other transport was tried.
+## Where the misses came from
+
+These runs had the cluster, PostgreSQL and all the clients on four cores of a busy machine, with `optimized` builds. So CPU holds both systems back, and only the figures within one table compare.
+
+### The drivers
+
+| a client's own CPU for one `returning` transaction, over its 10th to 110th | ms |
+| --- | --- |
+| Drizzle on `pg` | 5.3 |
+| Drizzle on our driver, through `fetch` | 18.9 |
+| **through `node:http`** | 7.6 to 11.7 |
+| through undici's dispatcher, without `fetch` | 6.1 and 9.2, in turn with 7.6 and 11.7 |
+| SQLAlchemy on psycopg, and on our driver | 5.7, and 8.3 to 9.6 |
+
+So `fetch` was half of Drizzle's time. Node.js offers the dispatcher only under an undocumented symbol, and HTTP by hand on a socket would be a library of our own. Other runtimes, and `changes()`, keep `fetch`.
+Python's `http.client` wrote each head and body apart, which woke the gateway twice. They now go in one write.
+
+| `returning`, 16 clients, three runs in turn | before | after | PostgreSQL | ratio |
+| --- | --- | --- | --- | --- |
+| Drizzle | 116, 102, 113 | 124, 161, 196 | 155, 224, 243 | 0.80, 0.72, 0.81 |
+| SQLAlchemy | 183, 196, 203 | 188, 215, 240 | 263, 264, 265 | 0.71, 0.81, 0.91 |
+
+64 programs on four cores would time only their compilers, so those cases need the larger machine.
+
+### `cart`
+
+I expected needless waits, and found none. The table is from a model of the workload with 64 clients, in which the busiest product sorts first, and a trip takes 2.6 ms and a sync 1 ms.
+
+| | commits a second | against row locks |
+| --- | --- | --- |
+| row locks, as in PostgreSQL, which was measured at 556 to 579 | 578 | |
+| commits in the order of rowids, at no cost: the limit | 479 | 0.83 |
+| each commit takes its turn for 0.5 ms | 435 | 0.75 |
+| and each request takes 0.3 ms more | 397 | 0.69 |
+| and an account's id is taken for a product's, as habits do | 391 | 0.68 |
+
+- Driven by itself in simulated time, the crate made 1.8 commits a trip, where the model's limit is 1.4 if the busiest product sorts first. A cart waited 11 trips for its products, 14 for its turn to commit and 0.4 for its rowids.
+- A lone client's cart takes 7.4 ms on loopback, and PostgreSQL's 3.6. That is 0.4 ms for each request, which passes a gateway. In the compute, no function of ours had 1% of the profile, and the kernel had the most, in waking threads.
+- Telling habits which argument a key came from would gain 2%, by the last row, so it wasn't built.
+- **The benchmark gave the two systems different workloads.** A cart sorts its products, so it holds the busiest for 2 to 3.5 trips, by where that one sorts. Each database drew its own keys. Both systems of a run now get the same.
+
+With that, and no change to the server, 64 clients made 342, 335 and 355 commits a second, against 500, 409 and 473: 0.68 to 0.82. One run with different keys had 334 against 556.
+What stands in the way of more is the order of rowids, and the gateway's hop.
+
+## Rowids that leap
+
+An open transaction's own choice of a rowid raised those of others, even if it then rolled back. One near 2^63 used up an `AUTOINCREMENT` table.
+
+| option | why not, or why |
+| --- | --- |
+| Others wait until it has ended | Before it runs, an insert that gives its rowid looks like one that doesn't. Programs that choose all their ids would take turns |
+| Leave out the rowids that statements give | It misses an `UPDATE` of a rowid, followed by a plain insert. And a program that counts up by itself would make others conflict |
+| **Follow no rowid that is over 2^20 above the last** | It covers every way of getting one. If the leap commits, the replay refuses the lower rowid, so the order holds |
+
+A smaller step that is rolled back leaves a gap, as any rollback does.
+
+## The default
+
+Deferred transactions don't overlap by default, since that would give rowids that a serial SQLite couldn't. A rollback leaves a gap, and one run of `cart` used 1.12 ids for each order.
+They would fail less: with 16 clients in one run, `shop` made 81 commits a second and 12% of its tries failed, against 445 and none with the setting. `returning` made 69 against 444, and none failed in either.
 
 ## Running again
 
