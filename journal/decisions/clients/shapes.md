@@ -55,4 +55,4 @@ A browser could keep its team's four turns at filtering busy, for about 10 s a c
 | Try each filter for a moment, and then move it to a slow line | Each call of a flood would still cost that moment, and a row can't be interrupted |
 | Refuse costly filters | The estimate is an upper bound, and a first load with a long `IN` list passes it |
 
-An honest filter that is costly can still wait behind a hostile one of its team. Live updates have few rows, so they are seldom costly.
+Beside four such calls, a cheap filter waited 9.3 s before, and 0.12 s after. An honest filter that is costly can still wait behind a hostile one of its team. Live updates have few rows, so they are seldom costly.

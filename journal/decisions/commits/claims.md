@@ -125,7 +125,7 @@ I expected needless waits, and found none. The table is from a model of the work
 | and an account's id is taken for a product's, as habits do | 391 | 0.68 |
 
 - Driven by itself in simulated time, the crate made 1.8 commits a trip, where the model's limit is 1.4 if the busiest product sorts first. A cart waited 11 trips for its products, 14 for its turn to commit and 0.4 for its rowids.
-- A lone client's cart takes 7.4 ms on loopback, and PostgreSQL's 3.6. That is 0.4 ms for each request, which passes a gateway. In the compute, no function of ours had 1% of the profile, and the kernel had the most, in waking threads.
+- A lone client's cart takes 7.4 ms on loopback, and PostgreSQL's 3.6. That is 0.4 ms for each request, which passes a gateway. With 64 clients, no function of ours had 1% of the cluster's profile. The kernel had 38%, much of it in switching threads.
 - Telling habits which argument a key came from would gain 2%, by the last row, so it wasn't built.
 - **The benchmark gave the two systems different workloads.** A cart sorts its products, so it holds the busiest for 2 to 3.5 trips, by where that one sorts. Each database drew its own keys. Both systems of a run now get the same.
 
