@@ -14,7 +14,8 @@
 //! | `compare` | the rows in which two trees differ |
 //! | `schema` | the tables at a position |
 //! | `table`, `walk` | a table's columns and key, and a way through one tree |
-//! | `pages`, `children`, `value` | pages at each position, their children, and the values in records |
+//! | `pages`, `value` | pages at each position, and the values in records |
+//! | `children` | finds a few pages among an interior page's children |
 //! | `history` | what is read, and how that fails |
 
 mod children;
