@@ -7,13 +7,12 @@
 //!
 //! Sending never waits. A message is queued, and one task writes out every link that has something queued, so
 //! messages for many databases share a system call. A large message goes in pieces, which small ones overtake.
-//! On links to and from the catalog's members, messages may also [wait for company](gathering).
+//! On links to and from the catalog's members, messages may also wait for company.
 //!
 //! Nothing here retries or times out a call: only the caller knows whether that is safe. But a link whose connection
 //! falls silent goes round the cut, through a third node that its [`Atlas`] names.
 
 mod frame;
-mod gathering;
 mod handshake;
 mod keys;
 mod link;
@@ -22,6 +21,7 @@ mod outbox;
 mod path;
 mod rope;
 mod router;
+mod stream;
 
 pub use handshake::Identity;
 pub use keys::{Accepted, Keys};

@@ -5,16 +5,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tidewell_core::NodeName;
 use tidewell_executor::Executor;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 use crate::handshake::{Handshaker, Identity};
-use crate::link::Target;
+use crate::link::{Flusher, Target};
 use crate::path::{Bearings, Connector, Opened};
 use crate::{Atlas, Link, Router};
 
@@ -35,34 +35,6 @@ struct Shared {
     /// By whom each is meant for, and then by its address.
     dialed: RwLock<HashMap<Addressee, HashMap<String, Link>>>,
     flusher: Arc<Flusher>,
-}
-
-/// The links that have something to write.
-pub(crate) struct Flusher {
-    pub executor: Executor,
-    /// This process's.
-    pub role: Option<Role>,
-    due: Mutex<Vec<Link>>,
-    wake: Notify,
-}
-
-impl Flusher {
-    pub(crate) fn schedule(&self, link: Link) {
-        self.due.lock().push(link);
-        if !CORKED.get() {
-            self.wake.notify_one();
-        }
-    }
-
-    fn flush(&self) {
-        let due = std::mem::take(&mut *self.due.lock());
-        due.iter().for_each(Link::flush);
-    }
-}
-
-thread_local! {
-    /// This thread is about to flush, so the flusher's task can sleep on.
-    static CORKED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 impl Network {
@@ -87,23 +59,7 @@ impl Network {
     }
 
     fn start(executor: Executor, identity: Identity, bearings: Arc<Bearings>) -> Self {
-        let flusher = Arc::new(Flusher {
-            executor,
-            role: identity.keys.role(),
-            due: Mutex::default(),
-            wake: Notify::new(),
-        });
-        let task = flusher.clone();
-        flusher.executor.spawn_patient(async move {
-            loop {
-                task.wake.notified().await;
-                // Tokio runs a task right after the one that woke it, which would give each reply a packet of its own.
-                if task.role == Some(Role::Catalog) {
-                    tokio::task::yield_now().await;
-                }
-                task.flush();
-            }
-        });
+        let flusher = Flusher::start(executor, identity.keys.role());
         Self(Arc::new(Shared {
             connector: Connector::new(Handshaker::new(identity, flusher.executor.clone()), bearings),
             router: SetOnce::new(),
@@ -134,7 +90,9 @@ impl Network {
                     Ok((socket, _)) => {
                         let network = network.clone();
                         network.executor().clone().spawn(async move {
-                            let accept = Box::pin(network.0.connector.accept(socket, &network));
+                            let accept = Box::pin(
+                                network.0.connector.accept(socket, |to| network.link_to_whoever_has(to)),
+                            );
                             if let Some(opened) = within(HANDSHAKE_TIME_MAX, accept).await.transpose() {
                                 network.run(Link::new(None, network.0.flusher.clone()), opened).await;
                             }
@@ -206,11 +164,7 @@ impl Network {
 
     /// Runs `send`, then writes what it queued from this thread, which saves waking another.
     pub fn flush_after<T>(&self, send: impl FnOnce() -> T) -> T {
-        let outer = CORKED.replace(true);
-        let result = send();
-        CORKED.set(outer);
-        self.0.flusher.flush();
-        result
+        self.0.flusher.flush_after(send)
     }
 
     /// A peer that has taken the connection and is slow to greet is busy, and dialing again would only add to its work.

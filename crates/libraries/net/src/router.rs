@@ -9,19 +9,10 @@ use tidewell_executor::Place;
 use tidewell_wire::callers::Callers;
 use tidewell_wire::{Call, Message, Notice};
 
-use crate::Link;
+use crate::link::{Handlers, Link, Rejection};
 
 type Handler = Box<dyn Fn(&Link, u64, &[u8]) -> Result<(), Rejection> + Send + Sync>;
 type LinkHook = Box<dyn Fn(&Link) + Send + Sync>;
-
-/// Why a message didn't reach its handler.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Rejection {
-    #[error("it is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
-    #[error("its sender's role may not send it")]
-    Forbidden,
-}
 
 /// Decodes nothing from a role that may send no such message.
 #[inline]
@@ -41,9 +32,9 @@ fn admit<M: Message>(
 
 #[derive(Default)]
 pub struct Router {
-    pub(crate) handlers: FxHashMap<u16, Handler>,
+    handlers: FxHashMap<u16, Handler>,
     pub(crate) on_close: Vec<LinkHook>,
-    pub(crate) after_read: Vec<LinkHook>,
+    after_read: Vec<LinkHook>,
 }
 
 /// Where the replies to one streamed call go.
@@ -56,6 +47,18 @@ pub struct Replies<C> {
 impl<C: Call> Replies<C> {
     pub fn send(&self, reply: &C::Reply) {
         self.link.reply(C::METHOD, self.call, reply);
+    }
+}
+
+impl Handlers for Router {
+    #[inline]
+    fn handle(&self, link: &Link, method: u16, call: u64, payload: &[u8]) -> Option<Result<(), Rejection>> {
+        Some(self.handlers.get(&method)?(link, call, payload))
+    }
+
+    #[inline]
+    fn end_read(&self, link: &Link) {
+        self.after_read.iter().for_each(|hook| hook(link));
     }
 }
 

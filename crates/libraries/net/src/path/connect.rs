@@ -5,14 +5,13 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::mem::MaybeUninit;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::select_ok;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, Socket};
+use socket2::SockRef;
 use tidewell_core::{Incarnation, NodeName};
 use tidewell_wire::Ping;
 use tidewell_wire::row::Process;
@@ -21,11 +20,10 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::budget::Budget;
-use super::stream::{Sender, Stream};
 use super::watch::Watch;
 use crate::handshake::{Handshaker, Peer, Reader, Writer, tune};
-use crate::link::Target;
-use crate::{Link, Network};
+use crate::link::{Link, Target, Way};
+use crate::stream::{Sender, Stream};
 
 /// A first connection that takes longer than this has competition.
 const DIRECT_HEAD_START: Duration = Duration::from_millis(200);
@@ -60,25 +58,6 @@ enum Purpose {
     PassOn {
         to: String,
     },
-}
-
-/// How a dialer's connection reaches its peer.
-pub enum Way {
-    /// With a second handle on its socket.
-    Direct(Socket),
-    Through(String),
-}
-
-impl Way {
-    pub fn go_between(&self) -> Option<&str> {
-        if let Self::Through(address) = self { Some(address) } else { None }
-    }
-
-    pub fn has_ended(&self) -> bool {
-        let Self::Direct(socket) = self else { return false };
-        let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
-        peeked.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |bytes| bytes == 0)
-    }
 }
 
 pub struct Connection {
@@ -236,8 +215,12 @@ impl Connector {
         Ok((Connection::new(ends), Way::Through(go_between)))
     }
 
-    /// Gives `None` for a connection that isn't a new link.
-    pub async fn accept(&self, socket: TcpStream, network: &Network) -> io::Result<Option<Opened>> {
+    /// Gives `None` for a connection that isn't a new link. `link_to` gives this process's own link to an address.
+    pub async fn accept(
+        &self,
+        socket: TcpStream,
+        link_to: impl FnOnce(&str) -> Link,
+    ) -> io::Result<Option<Opened>> {
         let mut connection = Connection::new(self.handshaker.accept(socket).await?);
         let purpose = connection.purpose().await?;
         let Connection { peer, reader, writer } = connection;
@@ -259,7 +242,7 @@ impl Connector {
             Purpose::PassOn { to }
                 if self.bearings.atlas.get().is_some_and(|atlas| atlas.has_node_at(&to)) =>
             {
-                tokio::spawn(pass_on(reader, writer, network.link_to_whoever_has(&to), to));
+                tokio::spawn(pass_on(reader, writer, link_to(&to), to));
             }
             Purpose::PassOn { .. } => {}
         }

@@ -4,14 +4,12 @@
 //! its dialer opens another through a *go-between*, and the link moves there. No byte is lost, repeated or reordered, so
 //! this is safe for every message, a commit too, and nothing above the link takes part.
 //!
-//! `stream` keeps the bytes across connections, `watch` decides when to move, and `connect` opens the connections,
+//! A [`stream`](crate::stream) keeps the bytes across connections, `watch` decides when to move, and `connect` opens the connections,
 //! within a `budget`.
 
 mod budget;
 mod connect;
-mod stream;
 mod watch;
 
 pub use connect::Atlas;
-pub(crate) use connect::{Bearings, Connector, Opened, Way};
-pub(crate) use stream::Sender;
+pub(crate) use connect::{Bearings, Connector, Opened};

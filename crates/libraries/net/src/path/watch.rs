@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::connect::{Connection, Connector, Way};
-use super::stream::Stream;
-use crate::Link;
+use super::connect::{Connection, Connector};
+use crate::link::{Link, Way};
+use crate::stream::Stream;
 
 const TICK: Duration = Duration::from_millis(50);
 /// A watch sleeps after this many ticks with nothing owed, so that a write in between needn't wake it.

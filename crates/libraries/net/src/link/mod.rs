@@ -1,5 +1,9 @@
 //! The traffic between two processes, from a dial to its end. A broken link stays broken, and the network dials a new one.
 
+mod flusher;
+mod gathering;
+mod way;
+
 use std::cell::Cell;
 use std::collections::hash_map::Entry;
 use std::future::poll_fn;
@@ -25,14 +29,14 @@ use tidewell_wire::{Call, Notice, Ping};
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+pub(crate) use self::flusher::Flusher;
+use self::gathering::{Gathering, Timing, gathers_between};
+pub(crate) use self::way::Way;
 use crate::frame::{Decoder, Header, Kind, PIECE_BYTES};
-use crate::gathering::{Gathering, Timing, gathers_between};
 use crate::handshake::{Peer, Reader};
-use crate::network::Flusher;
 use crate::outbox::Outbox;
-use crate::path::{Sender, Way};
 use crate::rope::Rope;
-use crate::router::{Rejection, Router};
+use crate::stream::Sender;
 
 /// A call may wait longer than this to be written, so a hang-up that is so recent could be missed anyway.
 const HANG_UP_LOOK_LASTS: Duration = Duration::from_micros(300);
@@ -60,6 +64,24 @@ impl CallError {
     pub fn may_have_run(self) -> bool {
         self == Self::Lost
     }
+}
+
+/// Why a message didn't reach its handler.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Rejection {
+    #[error("it is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("its sender's role may not send it")]
+    Forbidden,
+}
+
+/// What a link gives the messages that arrive to.
+pub(crate) trait Handlers {
+    /// Gives `None` if the method has no handler.
+    fn handle(&self, link: &Link, method: u16, call: u64, payload: &[u8]) -> Option<Result<(), Rejection>>;
+
+    /// All the messages of one read have been handled.
+    fn end_read(&self, link: &Link);
 }
 
 thread_local! {
@@ -267,7 +289,7 @@ impl Link {
         self.notify_within(Duration::ZERO, notice)
     }
 
-    /// The same, but on a link that [gathers](crate::gathering) it may wait so long for another message to go with.
+    /// The same, but on a link that [gathers](gathering) it may wait so long for another message to go with.
     #[inline]
     pub fn notify_within<N: Notice>(&self, leisure: Duration, notice: &N) -> bool {
         self.debug_check_caller::<N>(|| notice.callers());
@@ -298,7 +320,7 @@ impl Link {
         }
     }
 
-    /// Queues a call that [`Router::stream`] serves. Its replies come in any order, and must themselves show when they
+    /// Queues a call that [`Router::stream`](crate::Router::stream) serves. Its replies come in any order, and must themselves show when they
     /// are complete: the stream ends only after an error.
     pub fn stream<C: Call>(&self, request: &C) -> impl Stream<Item = Result<C::Reply, CallError>> + use<C> {
         let (sender, mut replies) = mpsc::unbounded_channel();
@@ -470,7 +492,7 @@ impl Link {
     }
 
     /// Carries the link's traffic until it breaks.
-    pub(crate) async fn run(&self, (peer, reader, writer): (Peer, Reader, Sender), router: &Router) {
+    pub(crate) async fn run(&self, (peer, reader, writer): (Peer, Reader, Sender), router: &impl Handlers) {
         self.0.gathers.store(gathers_between(self.0.flusher.role, peer.role), Relaxed);
         self.0.peer.get_or_init(|| peer);
         let link = self.clone();
@@ -495,7 +517,7 @@ impl Link {
         sink.inspect(|sink| sink.task.wake_by_ref());
     }
 
-    async fn read(&self, mut reader: Reader, router: &Router) -> io::Result<()> {
+    async fn read(&self, mut reader: Reader, router: &impl Handlers) -> io::Result<()> {
         let mut decoder = Decoder::default();
         let mut room = 4096;
         loop {
@@ -513,7 +535,7 @@ impl Link {
             while let Some((header, payload)) = decoder.next()? {
                 self.dispatch(header, payload, router).map_err(io::Error::other)?;
             }
-            router.after_read.iter().for_each(|hook| hook(self));
+            router.end_read(self);
             // The next read may not have to wait, and what this one started should run first.
             if room > PIECE_BYTES {
                 tokio::task::yield_now().await;
@@ -521,9 +543,9 @@ impl Link {
         }
     }
 
-    fn dispatch(&self, header: Header, payload: Bytes, router: &Router) -> Result<(), Rejection> {
+    fn dispatch(&self, header: Header, payload: Bytes, router: &impl Handlers) -> Result<(), Rejection> {
         let handle = || {
-            let handled = router.handlers.get(&header.method)?(self, header.call, &payload);
+            let handled = router.handle(self, header.method, header.call, &payload)?;
             Some(handled.inspect_err(|error| self.log_rejection(header, error)))
         };
         let outcome = match header.kind {
