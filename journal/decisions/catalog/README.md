@@ -12,6 +12,7 @@
 - [The catalog's state: recent changes in memory, over redb](catalog-storage.md)
 - [One clock for the cluster](cluster-clock.md)
 - [Tying nodes to their cluster and its store](cluster-identity.md)
+- [Fewer packets at the leader for each branch](fewer-packets-for-a-branch.md)
 - [Going on without nodes after a power cut](going-on-without-nodes.md)
 - [Is an idle database's memory a cache or a leak?](idle-memory.md)
 - [A backup and a rebuild for ten million databases](large-rebuilds.md)

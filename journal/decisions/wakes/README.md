@@ -8,6 +8,7 @@
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
 - [Why residents still waited](first-pages-of-residents.md)
+- [A flood of reads runs apart, on small pages](floods.md)
 - [Following keys ahead](following-keys.md)
 - [Footholds: a small part of every database stays on a page server's disk](footholds.md)
 - [How large a head and a group should be](head-and-group-sizes.md)

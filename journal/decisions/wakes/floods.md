@@ -1,6 +1,6 @@
 # A flood of reads runs apart, on small pages
 
-**Problem.** On four cores, another team's wakes took 2 to 4 s beside 300 cold queries. [Three attempts](../../bugs/storage/bug-cold-queries-slow-other-teams-wakes.md) had left it so.
+**Problem.** On four cores, another team's wakes took 2 to 4 s beside 300 cold queries. [Three attempts](../../bugs/open/bug-cold-queries-slow-other-teams-wakes.md) had left it so.
 
 ## Where the time went
 
