@@ -130,3 +130,15 @@ The expected failures in Rust and the scripts of `known-issues/` were compared w
 - Two expected failures had no line, and now have: a large transaction's lost upload, and the trips that following foreign keys saves.
 - Half of the line on Turso's moved columns was out of date, since a pull from behind the history window is refused. The other half has a script now.
 - Go's driver has no test, since CI can't install a Go module. Nor have the faults that only load or scale shows.
+
+## Tests that changed with the gates for versions 6 and 7
+
+They were read by someone who hadn't written them.
+
+| change | verdict |
+| --- | --- |
+| two scenes of old replicas are now cluster tests with replicas that are built by hand | They keep both assertions. They no longer cross a live `finalize`, which no cluster of this release can do from version 7 |
+| an old signing key is sent to the catalog directly | As strict for what remains. The refusal before the upgrade went with its gate |
+| the scene of usage counts bytes sent, and not requests | It tests the one gate that is left. It compares the count before and after a rebuild, where it used to know both numbers |
+| a recovery keeps the way back | The behaviour changed on purpose, since version 8 already times its epochs |
+| the fault run accepts 0.3.0's 400 for `"evict": "aged"` | Changed by this reader. That release has no such call, and only its own message is accepted |

@@ -262,11 +262,13 @@ impl Session {
         self.record.add(start, database.life, What::Call { call: "warm".into(), failure });
     }
 
-    /// Asks once for all but the database's foothold to be dropped, which an eviction may cut short.
+    /// Asks once for all but the database's foothold to be dropped, which an eviction may cut short. A gateway of
+    /// 0.3.0 has no such call.
     pub async fn age(&self, database: &Database) {
         let (start, path) = (self.record.now(), format!("databases/{}/suspend", database.name));
         let failure = self.client.call("POST", &path, json!({"evict": "aged"})).await.err();
-        let failure = failure.filter(|failure| failure.code != "EVICTED");
+        let is_from_0_3 = |it: &Failure| it.status == 400 && it.message.contains("expected a boolean");
+        let failure = failure.filter(|failure| failure.code != "EVICTED" && !is_from_0_3(failure));
         self.record.add(start, database.life, What::Call { call: "evict".into(), failure });
     }
 
