@@ -9,6 +9,7 @@ mod habits;
 mod outlines;
 mod parts;
 mod picks;
+mod strips;
 mod underlying;
 mod upper;
 mod warming;
@@ -37,11 +38,12 @@ pub struct Snapshot {
     manifest: Manifest,
     parts: PartSource,
     pub habits: Habits,
+    strips: strips::Wanted,
 }
 
 impl From<Manifest> for Snapshot {
     fn from(manifest: Manifest) -> Self {
-        Self { manifest, parts: PartSource::default(), habits: Habits::default() }
+        Self { manifest, parts: PartSource::default(), habits: Habits::default(), strips: Default::default() }
     }
 }
 
@@ -220,15 +222,17 @@ impl Reader {
         self.snapshot.table.stack(group).map(|row| self.snapshot.layer(row).extent)
     }
 
-    pub(crate) async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
+    pub(crate) async fn block(&self, extent: Extent, is_bottom: bool) -> Result<Arc<Block>> {
         let database = self.database;
-        let begin = |transfer: Transfer| async move {
+        let read = move |transfer: Transfer, strip| async move {
             let store = transfer.store.clone();
             let block =
-                transfer_piece(extent, transfer, database, extent.key(database), Block::decode).await?;
+                transfer_piece((extent, strip), transfer, database, extent.key(database), Block::decode)
+                    .await?;
             store.remember_slots(database, extent, &block);
             Ok(block)
         };
+        let begin = |transfer| read(transfer, if is_bottom { None } else { self.strip_for(extent) });
         self.store.load(extent.cache_key(database), begin).await
     }
 
@@ -236,7 +240,7 @@ impl Reader {
     pub(crate) async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
         let _room = self.room_for(&extents).await;
-        try_join_all(extents.iter().map(|&extent| self.block(extent))).await
+        try_join_all(extents.iter().enumerate().map(|(level, &extent)| self.block(extent, level == 0))).await
     }
 
     /// No read may ask for room while it holds some.
