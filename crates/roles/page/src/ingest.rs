@@ -30,9 +30,10 @@ pub async fn run(server: Arc<Server>, database: Arc<Database>, Loaded { timeline
     let mut packing = None::<AbortOnDropHandle<_>>;
     loop {
         let awaited = || database.wanted() > timeline.applied().position;
-        // The log nodes wait too, when they are short of room.
-        let is_urgent = || awaited() || Timestamp::now() < database.demands().pressed_until;
-        while !server.memory.admits(&database.share, is_urgent(), server.turns.outage().is_some()) {
+        let is_outage = || server.turns.outage().is_some();
+        // The log nodes wait too, when they are short of room, but only an upload can help them.
+        let is_urgent = || awaited() || Timestamp::now() < database.demands().pressed_until && !is_outage();
+        while !server.memory.admits(&database.share, is_urgent(), is_outage()) {
             if database.share.is_large() {
                 database.demand(|demands| demands.memory_pressure = true);
             }

@@ -86,7 +86,8 @@ impl Memory {
         (self.held_bytes().saturating_mul(1000) / self.0.budget).min(1000) as u16
     }
 
-    /// Whether a database may take in more records. In an outage nobody is more stuck than the rest.
+    /// Whether a database may take in more records. In an outage nobody is more stuck than the rest, but the last eighth
+    /// is still kept for small ones.
     pub fn admits(&self, share: &Share, awaited: bool, is_outage: bool) -> bool {
         let (total, own, budget) = (self.held_bytes(), share.held.load(Relaxed), self.0.budget);
         let stuck = if is_outage { 0 } else { self.0.stuck.load(Relaxed) };
@@ -96,6 +97,7 @@ impl Memory {
                 let eighths = if share.is_large() { 5 } else { 6 };
                 own == 0 || total < budget && stuck < budget * eighths / 8
             }
+            (true, false) if is_outage && share.is_large() => total < budget * 7 / 8,
             (true, false) => own == 0 || total < budget,
             (false, true) => total < budget * 3 / 4 && stuck < budget / 2,
             (false, false) => {

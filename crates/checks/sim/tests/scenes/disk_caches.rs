@@ -237,3 +237,18 @@ fn its_leaves_push_out_no_page_of_a_neighbours() {
         assert_eq!(writer.metric("fetched_pages_total").await, before);
     });
 }
+
+#[test]
+fn leaves_that_were_asked_of_a_silent_page_server_are_asked_of_the_next_at_once() {
+    play_without_detours(OPTIONS, async |scene| {
+        let mut writer = Writer::start(&scene.lab).await;
+        writer.api.evict("events").await;
+        writer.events.run("INSERT INTO t VALUES (0, ''); DELETE FROM t WHERE id = 0").await;
+        let row = writer.api.show("events").await;
+        scene.lab.pause(scene.lab.named(row["page_server"].as_str().unwrap()).unwrap());
+        let longest = writer.round().await;
+        assert!(longest < Duration::from_millis(3500), "{longest:?}");
+        scene.heal().await;
+        writer.conclude().await;
+    });
+}

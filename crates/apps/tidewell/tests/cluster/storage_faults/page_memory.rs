@@ -82,6 +82,39 @@ async fn the_smallest_server_holds_a_few_mb_of_records_for_a_wake_while_uploads_
 }
 
 #[tokio::test]
+async fn a_light_writer_is_taken_over_while_uploads_fail_and_heavy_ones_have_filled_the_logs() {
+    let sizes = ["--node-option", "page=--ingest-mb=40", "--log-disk-limit-mb", "160", "--log-nodes", "3"];
+    let mut cluster = start(&[&sizes[..], &["--page-servers", "1", "--computes", "1"]].concat()).await;
+    let mut databases = Vec::new();
+    for name in ["light", "a", "b", "c", "d"] {
+        databases.push(cluster.api().create(name).await);
+        databases.last().unwrap().run("CREATE TABLE t (x)").await;
+    }
+    let (light, heavy) = databases.split_first().unwrap();
+    cluster.store().set_faults(json!({"put_error_rate": 1})).await;
+    for _ in 0..8 {
+        heavy[0].run(&fill(1000, "randomblob(900)")).await;
+    }
+    eventually("the outage is known", async || cluster.log("page-1").contains("uploads wait until")).await;
+    let metric = async |node, name| cluster.metric(node, name).await.unwrap();
+    for database in heavy.iter().cycle() {
+        if metric("log-1", "tidewell_log_fill_permille").await > 520.0 {
+            break;
+        }
+        database.run(&fill(200, "randomblob(900)")).await;
+    }
+    for _ in 0..20 {
+        heavy[1].run("INSERT INTO t VALUES (1)").await;
+    }
+    assert!(metric("page-1", "tidewell_page_ingest_bytes").await >= f64::from(30 << 20));
+    light.run("INSERT INTO t VALUES (1)").await;
+    cluster.kill("compute-1").await;
+    cluster.restart("compute-1").await;
+    eventually("it can be read", async || light.script("SELECT x FROM t").await.is_ok()).await;
+    assert_eq!(light.value("SELECT sum(x) FROM t").await, 1);
+}
+
+#[tokio::test]
 async fn many_branches_at_once_of_a_long_run_of_records_fit() {
     let cluster = small_server().await;
     let shop = cluster.api().create("shop").await;
