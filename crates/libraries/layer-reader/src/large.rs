@@ -32,8 +32,7 @@ pub async fn image(manifest: &LargeManifest, store: &Store, page: PageNo) -> Res
 }
 
 pub(crate) async fn block(manifest: &LargeManifest, store: &Store, extent: Extent) -> Result<Arc<Block>> {
-    let begin = |transfer| {
-        transfer_piece((extent, None), transfer, manifest.database, manifest.key(&extent), Block::decode)
-    };
+    let begin =
+        |transfer| transfer_piece(extent, transfer, manifest.database, manifest.key(&extent), Block::decode);
     store.load(extent.cache_key(manifest.database), begin).await
 }

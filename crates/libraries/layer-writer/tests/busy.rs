@@ -5,7 +5,6 @@ mod shop;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
 use rand::prelude::*;
 use shop::*;
 use tidewell_core::{PageNo, PageSize, ReadClass, Timestamp};
@@ -207,30 +206,4 @@ async fn a_fill_reads_each_block_once_through_deep_stacks_and_records_and_relies
     assert!(count == pages.len() && snapshot.table.deeper_than(3));
     assert_eq!(shop.store.counters().requests.load(Relaxed) - before, blocks.len() as u64);
     assert!(blocks.iter().all(|&block| reliance.all().contains_key(&Object::holding(block, ID))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cold_writers_leaves_bring_the_short_blocks_of_deep_stacks_in_a_few_requests() {
-    let mut shop = Shop::new(4096, Some(SHAPE), true);
-    shop.write(400_000, 0);
-    shop.import().await;
-    for _ in 0..10 {
-        shop.write(400, 0);
-        shop.apply().await;
-        shop.upload(Depth::Checkpoint).await;
-    }
-    let head = shop.head.as_ref().unwrap();
-    let requests = async |class| {
-        let opened = Head::open(&shop.store.with_own_cache(), ID, head).await.unwrap();
-        let view = opened.view(head.position).await.unwrap().in_class(class);
-        let mut deep = view.reader.snapshot.groups();
-        deep.retain(|_, stack| stack.len() > 8);
-        let before = shop.store.counters().requests.load(Relaxed);
-        join_all(deep.keys().map(|group| shop.checked(&view, group.leader().unwrap()))).await;
-        (shop.store.counters().requests.load(Relaxed) - before, deep.len() as u64)
-    };
-    let ((singly, groups), (together, _)) =
-        (requests(ReadClass::Demand).await, requests(ReadClass::Prefetch).await);
-    assert!(groups > 12 && singly > 8 * groups, "{singly} for {groups}");
-    assert!(together <= groups + 60, "{together} for {groups}, and {singly} singly");
 }

@@ -9,7 +9,6 @@ mod habits;
 mod outlines;
 mod parts;
 mod picks;
-mod strips;
 mod underlying;
 mod upper;
 mod warming;
@@ -38,12 +37,11 @@ pub struct Snapshot {
     manifest: Manifest,
     parts: PartSource,
     pub habits: Habits,
-    strips: strips::Wanted,
 }
 
 impl From<Manifest> for Snapshot {
     fn from(manifest: Manifest) -> Self {
-        Self { manifest, parts: PartSource::default(), habits: Habits::default(), strips: Default::default() }
+        Self { manifest, parts: PartSource::default(), habits: Habits::default() }
     }
 }
 
@@ -222,17 +220,15 @@ impl Reader {
         self.snapshot.table.stack(group).map(|row| self.snapshot.layer(row).extent)
     }
 
-    pub(crate) async fn block(&self, extent: Extent, is_bottom: bool) -> Result<Arc<Block>> {
+    pub(crate) async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
         let database = self.database;
-        let read = move |transfer: Transfer, strip| async move {
+        let begin = |transfer: Transfer| async move {
             let store = transfer.store.clone();
             let block =
-                transfer_piece((extent, strip), transfer, database, extent.key(database), Block::decode)
-                    .await?;
+                transfer_piece(extent, transfer, database, extent.key(database), Block::decode).await?;
             store.remember_slots(database, extent, &block);
             Ok(block)
         };
-        let begin = |transfer| read(transfer, if is_bottom { None } else { self.strip_for(extent) });
         self.store.load(extent.cache_key(database), begin).await
     }
 
@@ -240,7 +236,7 @@ impl Reader {
     pub(crate) async fn stack(&self, group: GroupKey) -> Result<Vec<Arc<Block>>> {
         let extents: Vec<_> = self.extents(group).collect();
         let _room = self.room_for(&extents).await;
-        try_join_all(extents.iter().enumerate().map(|(level, &extent)| self.block(extent, level == 0))).await
+        try_join_all(extents.iter().map(|&extent| self.block(extent))).await
     }
 
     /// No read may ask for room while it holds some.

@@ -154,7 +154,7 @@ impl Reader {
     ) -> Option<Option<Entry>> {
         let from_whole = async {
             let room = self.room_for(std::slice::from_ref(extent)).await;
-            let entry = self.block(*extent, is_bottom).await.ok()?.get(page);
+            let entry = self.block(*extent).await.ok()?.get(page);
             // It would keep its whole block while the other levels come.
             Some(if room.is_some() { entry.map(Entry::detached) } else { entry })
         };

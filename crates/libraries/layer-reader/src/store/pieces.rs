@@ -51,41 +51,13 @@ pub async fn load_piece<T: Cached>(
     database: DatabaseId,
     decode: impl Decode<T> + Send + Sync + 'static,
 ) -> Result<Arc<T>> {
-    let begin = |transfer| transfer_piece((extent, None), transfer, database, extent.key(database), decode);
+    let begin = |transfer| transfer_piece(extent, transfer, database, extent.key(database), decode);
     store.load(extent.cache_key(database), begin).await
 }
 
-/// A range around several pieces, unchecked.
-struct Strip(Bytes);
-
-impl Cached for Strip {
-    fn bytes(&self) -> usize {
-        self.0.len()
-    }
-}
-
-/// Gives nothing after any failure, or once a more urgent reader wants the piece.
-async fn cut_from_strip(
-    (extent, strip): (Extent, Range<u64>),
-    transfer: &Transfer,
-    database: DatabaseId,
-    key: String,
-) -> Option<Bytes> {
-    let start = (extent.range().start - strip.start) as usize;
-    let place = Key { offset: strip.start as u32, ..extent.cache_key(database) };
-    let begin = |transfer: Transfer| async move { transfer.get_range(&key, strip).await.map(Strip) };
-    let strip = tokio::select! {
-        biased;
-        strip = transfer.store.load(place, begin) => strip.ok()?,
-        () = transfer.promoted() => return None,
-    };
-    // A slice would keep the whole strip in memory, uncounted.
-    extent.unseal(Bytes::copy_from_slice(strip.0.get(start..)?.get(..extent.length as usize)?)).ok()
-}
-
-/// Reads it from the tier or a warm-up, or else from the object at `key`. If it has a strip, it tries all of that first.
+/// Reads it from the tier or a warm-up, or else from the object at `key`.
 pub async fn transfer_piece<T>(
-    (extent, strip): (Extent, Option<Range<u64>>),
+    extent: Extent,
     transfer: Transfer,
     database: DatabaseId,
     key: String,
@@ -100,11 +72,6 @@ pub async fn transfer_piece<T>(
         }
     };
     if let Some(piece) = Box::pin(warmed).await {
-        return decode(piece).map_err(in_object(&key));
-    }
-    if let Some(strip) = strip
-        && let Some(piece) = Box::pin(cut_from_strip((extent, strip), &transfer, database, key.clone())).await
-    {
         return decode(piece).map_err(in_object(&key));
     }
     let mut asked = None;

@@ -130,11 +130,6 @@ impl Store {
 }
 
 impl Transfer {
-    /// Returns once a more urgent reader has joined it.
-    pub(crate) async fn promoted(&self) {
-        self.shared.promoted.notified().await;
-    }
-
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         self.store.kept_or((key, range.clone()), self.fetch_range(key, range), Ok).await
     }
