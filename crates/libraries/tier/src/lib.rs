@@ -86,6 +86,8 @@ pub struct Counters {
 pub struct Tier {
     shared: Arc<Shared>,
     readers: Arc<Readers>,
+    /// A single leaf would otherwise queue behind the hundred groups that a fill has asked for.
+    short_readers: Arc<Readers>,
     short_reads: Arc<ShortReads>,
 }
 
@@ -188,6 +190,7 @@ impl Tier {
         let tier = Self {
             shared: shared.clone(),
             readers: Readers::new("tier-read", READERS)?.into(),
+            short_readers: Readers::new("tier-short", short_reads::BATCHES_AT_ONCE)?.into(),
             short_reads: Arc::default(),
         };
         std::thread::Builder::new().name("tier-write".into()).spawn(|| writer::run(shared))?;
@@ -276,7 +279,7 @@ impl Tier {
     }
 
     async fn read_short(&self, slot: Slot, entry: &Entry, range: Range<u32>) -> Option<Bytes> {
-        match self.short_reads.read((&self.readers, self.shared.files.get()?), *entry, range).await {
+        match self.short_reads.read((&self.short_readers, self.shared.files.get()?), *entry, range).await {
             Outcome::Read(bytes) => return Some(bytes),
             Outcome::Failed => self.shared.drop_unreadable(slot, entry),
             Outcome::Late => {}

@@ -18,8 +18,7 @@ use crate::entry::Entry;
 use crate::files::Files;
 
 pub const BYTES_MAX: usize = 16 << 10;
-/// It leaves half of the readers' threads to long reads.
-const BATCHES_AT_ONCE: usize = 4;
+pub const BATCHES_AT_ONCE: usize = 4;
 /// A log's sync on the same disk waits behind all that are under way, and a longer batch would save little more.
 const READS_A_BATCH_MAX: usize = 16;
 /// A read that has waited this long goes to the store. So a disk that is slow, but never late, bounds its queue too.
