@@ -10,6 +10,7 @@
 - [A crowd of readers](crowds.md)
 - [Knowing that a log disk is old](disk-stamps.md)
 - [SQLite on fibers](fibers.md)
+- [Hot writers after a zone's loss](hot-writers-after-a-zones-loss.md)
 - [Hot writers: differences between pages](hot-writers.md)
 - [Splitting index pages in two](index-splits.md)
 - [Hot writers whose indexes outgrow memory: leaves first, the fill, and a disk cache on the compute](leaves-first-and-the-disk-cache.md)
