@@ -29,4 +29,6 @@ With 100 queries on four busy cores, in debug builds, the computes' CPU fell fro
 
 On four cores the queries' 20 GB of groups keep every core busy. The slow wakes come in the first seconds, and over half of each lies between the head's arrival and the first page that it asks for. Which of those steps waits has not been traced.
 
+**The fourth attempt** [traced it](../../decisions/wakes/floods.md) to the page server's run queue and to huge pages. On four cores the p99 is now 0.63 to 0.91 s. With the whole cluster on one core, the slowest wake still takes 1.8 to 6.4 s.
+
 **Test.** `known-issues/cold_queries_starve_wakes.py`, which depends on timing.

@@ -18,5 +18,6 @@ No run lost a commit or gave a wrong answer.
 **Why it stays.** Fifteen nodes and their clients had a fraction of one core. No design keeps a bound in seconds on an arbitrarily small share of CPU. Excess work is refused, as 5,946 writes were in the first run.
 
 **Later.** With [measured waits](../../decisions/operations/overload.md#measured-waits) and thriftier scouts, a release build on one quiet core let each of the script's databases commit at least twice. That is one run, and the script is a closed loop, in which refusals can help little.
+With [floods run apart](../../decisions/wakes/floods.md), 25 of the 40 committed nothing in one run, on a core that a build shared for part of the minute.
 
 **Test.** `known-issues/writers_starve_with_too_little_cpu.py`, which depends on timing. On one shared core, 15 of its 40 databases committed nothing in a minute. With every core, each committed.

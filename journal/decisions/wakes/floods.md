@@ -39,3 +39,14 @@ Each figure is the slowest of about 90 wakes in the flood's first 9 s, in ms, in
 
 Neither change is enough alone. The compute's turns showed no gain, for the second time, and weren't kept. Computes keep their huge pages, since we didn't measure what commits would lose.
 The page servers' CPU for each of the flood's reads fell from about 3 ms to 1.3. Fresh memory is unusually slow on this virtual machine, so others may gain less.
+
+## The result
+
+| whole floods, on four cores of a busy machine | the other team's p99, ms | its slowest | the queries' median, s |
+| --- | --- | --- | --- |
+| before, one run | 1,699 | 2,217 | 35 |
+| now | 645, 914, 633 | 782, 1,173, 755 | 47, 48, 35 |
+
+The flood itself was slower in two runs of three. The machine's load changed between them, so we don't know how much of that is the price. A storm's CPU for each wake wasn't measured without huge pages.
+
+**What stands in the way.** With 60 queries and every node on one core, the slowest wake took 1.8 and 4.2 s, in turn with 12.0 and 5.7 s before. Three more runs beside other tests took 4.2 to 6.4 s. That case has not been traced, and its test still shows it.
