@@ -65,9 +65,13 @@ impl Budget {
         }
     }
 
+    pub fn shelved_bytes(&self) -> usize {
+        self.shelved_bytes.load(Relaxed)
+    }
+
     /// How much of their part of the budget the shelves' indexes and differences have left, from one down to zero.
     pub fn room_for_shelves(&self) -> f64 {
-        (1.0 - self.shelved_bytes.load(Relaxed) as f64 / (self.bytes_max / 16 * 9) as f64).max(0.0)
+        (1.0 - self.shelved_bytes() as f64 / (self.bytes_max / 16 * 9) as f64).max(0.0)
     }
 
     /// The same for differences, which must leave room for the indexes to grow.

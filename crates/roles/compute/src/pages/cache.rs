@@ -26,8 +26,10 @@ use crate::claim::Key;
 
 /// What a database's entry costs with no page in it.
 const DATABASE_BYTES: usize = 3 << 10;
-/// The clock still visits all databases this often, so that pages which nobody has read for minutes give way.
+/// The clock still visits all databases this often, so that pages which nobody has read for minutes give way. It doesn't while
+/// the others have under one part in `NEIGHBOURS_PARTS`, which would spare the disk few reads.
 const ROUND_EVERY: Duration = Duration::from_secs(10);
+const NEIGHBOURS_PARTS: usize = 6;
 
 /// What one stay of a database has cached, and in which history.
 type Stay = (History, Arc<Mutex<Versions>>);
@@ -112,7 +114,8 @@ impl Cache {
             while is_over() && self.visit_greediest() {
                 tokio::task::consume_budget().await;
             }
-            let (count, is_round_due) = (self.databases.lock().len(), last_round.elapsed() > ROUND_EVERY);
+            let count = self.databases.lock().len();
+            let is_round_due = last_round.elapsed() > ROUND_EVERY && self.neighbours_have_much();
             if is_round_due || is_over() {
                 last_round = Instant::now();
             }
@@ -127,23 +130,32 @@ impl Cache {
         }
     }
 
-    /// Visits the largest of the databases that use shelves, if together they have more than their part.
-    fn visit_greediest(&self) -> bool {
+    /// The databases that use shelves, each with what the clock could move there.
+    fn beside_shelves(&self) -> Vec<(usize, Arc<Mutex<Versions>>)> {
         let mut sizes = Vec::new();
         let keys = self.shelved.lock().clone();
         for key in keys {
             let versions = self.databases.lock().get(&key).map(|(_, versions)| versions.clone());
             match versions.as_ref().and_then(|versions| versions.lock().resident().bytes_beside_shelf()) {
-                Some(bytes) => sizes.push((bytes, versions)),
+                Some(bytes) => sizes.extend(versions.map(|versions| (bytes, versions))),
                 None => _ = self.shelved.lock().remove(&key),
             }
         }
+        sizes
+    }
+
+    /// Visits the largest of those, if together they have more than their part.
+    fn visit_greediest(&self) -> bool {
+        let sizes = self.beside_shelves();
         let is_too_much = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() > self.budget.bytes_max() / 4;
         let largest = sizes.into_iter().max_by_key(|(bytes, _)| *bytes).filter(|_| is_too_much);
-        largest
-            .and_then(|(_, versions)| versions)
-            .map(|versions| versions.lock().sweep(Instant::now()))
-            .is_some()
+        largest.map(|(_, versions)| versions.lock().sweep(Instant::now())).is_some()
+    }
+
+    fn neighbours_have_much(&self) -> bool {
+        let beside_shelves: usize = self.beside_shelves().iter().map(|(bytes, _)| bytes).sum();
+        let others = self.budget.staying_bytes().saturating_sub(beside_shelves + self.budget.shelved_bytes());
+        others > self.budget.bytes_max() / NEIGHBOURS_PARTS
     }
 
     fn visit_after(&self, hand: Bound<Key>) -> Option<Key> {
