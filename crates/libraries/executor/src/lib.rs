@@ -29,7 +29,7 @@ use tokio::runtime::Handle;
 use crate::desk::Manner;
 pub use crate::line::{enter_line, is_beside_line, leave_line};
 use crate::pool::Pool;
-pub use crate::pool::{block_in_place, in_company, wake_out_of_line};
+pub use crate::pool::{block_in_place, wake_out_of_line};
 pub use crate::priority::never_preempt;
 pub use crate::spin::Spin;
 

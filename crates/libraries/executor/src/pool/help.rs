@@ -3,8 +3,6 @@
 //! A watchdog calls for help on behalf of a thread that is stuck inside a single task. If that lasts, the thread stops
 //! counting as one of the pool's. After 20 s it gets only the CPU time that nobody else wants, and it ends when its task returns.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,26 +54,6 @@ impl Pool {
                 self.get_help(state);
             }
         }
-    }
-}
-
-/// Runs a task whose polls may each take milliseconds. Before each, another thread takes over the sockets and whatever else
-/// this one was about to run, which would otherwise wait for the watchdog. The task keeps its line.
-pub async fn in_company<T>(task: impl Future<Output = T>) -> T {
-    let mut task = pin!(task);
-    poll_fn(|context| {
-        call_for_company();
-        task.as_mut().poll(context)
-    })
-    .await
-}
-
-#[inline(never)]
-fn call_for_company() {
-    if let Some(pool) = Pool::current().filter(|_| !RUNNING.get().is_null()) {
-        let mut state = pool.state.lock();
-        DESK.with(|desk| state.share_out(&mut desk.held.lock()));
-        pool.get_help(state);
     }
 }
 

@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::Sleep;
 
 use self::help::BLOCKED_MAX;
-pub use self::help::{block_in_place, in_company};
+pub use self::help::block_in_place;
 use self::state::{State, wake_leader};
 use crate::Spin;
 use crate::alarm::Alarm;

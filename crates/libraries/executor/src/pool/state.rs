@@ -142,15 +142,10 @@ impl State {
 
     /// Puts all that a thread holds in the queue.
     pub fn clear(&mut self, held: &mut Held) {
-        self.share_out(held);
-        let head = self.leave_line(held).map(|(head, _)| head);
-        self.queue.extend(head);
-    }
-
-    /// The same, but for the line that it is heading.
-    pub fn share_out(&mut self, held: &mut Held) {
         self.place_arrivals(held);
-        self.queue.extend(held.patient.drain(..).chain(held.next.take()).chain(held.successor.take()));
+        let head = self.leave_line(held).map(|(head, _)| head);
+        self.queue
+            .extend(held.patient.drain(..).chain(held.next.take()).chain(held.successor.take()).chain(head));
     }
 
     /// Counts the stuck threads, and takes away what waits for any that is slow.

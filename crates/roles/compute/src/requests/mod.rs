@@ -20,7 +20,7 @@ mod resume;
 use std::sync::Arc;
 
 use tidewell_core::{Position, TeamId};
-use tidewell_executor::{Place, in_company};
+use tidewell_executor::Place;
 use tidewell_net::Link;
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::compute::{ComputeError, Endpoint, Restore, Sql, SqlOnce};
@@ -31,7 +31,7 @@ use self::parts::Reply;
 use crate::host::Host;
 use crate::permit::Permit;
 
-/// A larger body stays unparsed until its turn in the line. It runs for milliseconds, which other databases mustn't wait for.
+/// A larger body stays unparsed until its turn in the line.
 const EARLY_BYTES_MAX: usize = 16 << 10;
 
 /// One database's writers run one at a time anyway. In a line they run back to back on one core, each from its JSON
@@ -49,9 +49,6 @@ pub async fn sql(desk: Arc<Desk>, mut arrival: Arrival, call: Box<SqlOnce>, gate
     let host = &desk.host;
     desk.cut_gateways.note_request(&host.context.node.fleet(), &gateway);
     if !host.may_wake(&sql.target) {
-        if sql.body.len() >= EARLY_BYTES_MAX {
-            return Box::pin(in_company(answer(desk, arrival, call, gateway))).await;
-        }
         return answer(desk, arrival, call, gateway).await;
     }
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
