@@ -25,8 +25,8 @@ use crate::server::Server;
 const UNDER_WAY_MIN: usize = 32;
 const UNDER_WAY_MAX: usize = 1024;
 const BUDGET_BYTES_A_PAGE: u64 = 120 << 10;
-/// Each page may also hold a group. So beyond this many, a database's prefetches wait for room.
-const UNCOUNTED_PAGES_MAX: usize = 128;
+/// Each page may also hold a group, of up to a few MB. So beyond a few pages, a database's prefetches wait for room.
+const BUDGET_BYTES_AN_UNCOUNTED_PAGE: u64 = 15 << 20;
 
 /// Counts a page for as long as it is being read.
 struct UnderWay<'a>(&'a Gauge);
@@ -85,7 +85,8 @@ async fn serve_each(
     let prefetched = if request.class.blocks_a_statement() { 0 } else { request.pages.len() };
     let earlier = database.prefetching.fetch_add(prefetched, Relaxed);
     scopeguard::defer!(_ = database.prefetching.fetch_sub(prefetched, Relaxed));
-    let group_room = (prefetched > 0 && earlier + prefetched > UNCOUNTED_PAGES_MAX)
+    let uncounted_max = (server.options.budget_bytes() / BUDGET_BYTES_AN_UNCOUNTED_PAGE) as usize;
+    let group_room = (prefetched > 0 && earlier + prefetched > uncounted_max)
         .then(|| database.group_room.get_or_init(|| server.group_room.clone().into()));
     let all_under_way_max = (server.options.budget_bytes() / BUDGET_BYTES_A_PAGE) as i64;
     let all_under_way = server.metrics.pages_under_way.inner();

@@ -226,7 +226,8 @@ fn its_leaves_push_out_no_page_of_a_neighbours() {
         let mut writer = Writer::start(lab).await;
         let neighbour = writer.api.create("neighbour").await;
         neighbour.run("CREATE TABLE t AS SELECT zeroblob(3000) AS x FROM generate_series(1, 60)").await;
-        for _ in 0..4 {
+        // The clock's round of all databases falls due twice.
+        for _ in 0..16 {
             writer.round().await;
         }
         let before = writer.metric("fetched_pages_total").await;

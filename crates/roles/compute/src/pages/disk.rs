@@ -24,10 +24,11 @@ use super::budget::Budget;
 use super::shelf::{Recipe, Shelf};
 
 const SHELVES_MAX: usize = 256;
-/// A log on the same disk waits behind all their reads.
-const READERS: usize = 4;
-/// A longer read goes in parts, so that it uses every reader and lets other databases' reads pass.
-const PAGES_A_PART: usize = 64;
+/// A log on the same disk waits behind all their reads. Only a backlog keeps them all busy, and it ends sooner for that.
+const READERS: usize = 8;
+/// A longer read goes in parts, which other databases' reads can pass.
+const PAGES_A_PART: usize = 96;
+const PARTS_AT_ONCE: usize = 2;
 /// With the wait for a thread. A disk that is only slow is never late, and its queue would have no end.
 const READ_TIME_MAX: Duration = Duration::from_millis(500);
 /// So that pages which are dropped at about the same time share a batch.
@@ -132,7 +133,7 @@ impl Disk {
             || Some(Vec::from_iter(recipes.by_ref().take(PAGES_A_PART))).filter(|it| !it.is_empty());
         let parts = Vec::from_iter(std::iter::from_fn(next_part));
         let mut reads =
-            stream::iter(parts).map(|part| self.read_part(shelf, page_bytes, part)).buffered(READERS);
+            stream::iter(parts).map(|part| self.read_part(shelf, page_bytes, part)).buffered(PARTS_AT_ONCE);
         while let Some(part) = reads.next().await.flatten() {
             made.extend(part);
         }

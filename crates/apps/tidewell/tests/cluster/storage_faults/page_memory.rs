@@ -1,10 +1,13 @@
 //! One team's plain use keeps a page server within its budget, and running.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidewell_testkit::{Cluster, eventually};
 
-use super::{fill, random_file};
+use super::{fill, id_of, objects, random_file};
 use crate::{sqlite_file, start};
 
 const BUDGET_MB: u64 = 384;
@@ -47,6 +50,45 @@ async fn writers_of_random_keys_fit_in_a_very_small_budget() {
         for _ in 0..32 {
             database.run(insert).await;
         }
+    }
+    assert!(peak_mb(&cluster) <= 128 * 3 / 2, "{} MB", peak_mb(&cluster));
+}
+
+/// Each missed leaf holds its group's bottom block until the small one above it has come too.
+#[tokio::test]
+async fn the_leaves_that_many_writers_miss_fit_while_the_store_holds_back_their_differences() {
+    const ROWS: u64 = 300_000;
+    const WRITERS: u64 = 12;
+    let options = ["page=--cache-mb=64", "page=--ingest-mb=64", "page=--threads=2", "page=--warm-mb=0"];
+    let options = options.into_iter().flat_map(|option| ["--node-option", option]);
+    let mut cluster = start(&Vec::from_iter(options.chain(["--page-servers", "1"]))).await;
+    let shop = cluster.api().import("shop", random_file(ROWS)).await.unwrap();
+    let id = id_of(&cluster, "shop").await;
+    let imported = objects(&cluster, &id).await;
+    shop.run("UPDATE t SET x = randomblob(1000) WHERE rowid % 100 = 0").await;
+    cluster.api().evict("shop").await;
+    let differences = objects(&cluster, &id).await.into_iter().find(|it| !imported.contains(it)).unwrap();
+    let server = &cluster.names("page")[0];
+    cluster.kill(server).await;
+    cluster.restart(server).await;
+    shop.run("SELECT * FROM t WHERE rowid = 1").await;
+
+    let (generation, _) = differences.location.as_ref().rsplit_once('-').unwrap();
+    cluster.store().set_faults(json!({"hangs": generation})).await;
+    let write = async |writer: u64| {
+        let rows = (1 + writer * 250..=ROWS).step_by(WRITERS as usize * 250);
+        let updates = Vec::from_iter(rows.map(|row| format!("UPDATE t SET x = 1 WHERE rowid = {row}")));
+        shop.script(&format!("BEGIN; {}; COMMIT", updates.join(";"))).await
+    };
+    let has_stalled = async || {
+        let before = cluster.store().total("bytes_out").await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.metric(server, "tidewell_page_pages_under_way").await > Some(100.0)
+            && cluster.store().total("bytes_out").await == before
+    };
+    tokio::select! {
+        ends = join_all((0..WRITERS).map(write)) => panic!("the writers needed no differences: {:?}", ends[0].as_ref().err()),
+        _ = eventually("the page server has read all that it can", has_stalled) => {}
     }
     assert!(peak_mb(&cluster) <= 128 * 3 / 2, "{} MB", peak_mb(&cluster));
 }
