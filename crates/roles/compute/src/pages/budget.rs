@@ -65,6 +65,10 @@ impl Budget {
         }
     }
 
+    pub fn recent_bytes(&self) -> usize {
+        self.recent_bytes.load(Relaxed)
+    }
+
     pub fn shelved_bytes(&self) -> usize {
         self.shelved_bytes.load(Relaxed)
     }
@@ -102,7 +106,7 @@ impl Budget {
 
     /// Changes that old snapshots hold back would otherwise push out every page, of every database.
     pub fn has_too_much_recent(&self) -> bool {
-        self.recent_bytes.load(Relaxed) > self.bytes_max / 4
+        self.recent_bytes() > self.bytes_max / 4
     }
 
     pub fn bytes_max(&self) -> usize {

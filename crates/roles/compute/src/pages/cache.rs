@@ -7,7 +7,7 @@
 //! are charged to a small *reserve* beside the budget, and the clock passes over those that the reserve covers.
 //!
 //! A database with a shelf can read thousands of pages a second, and would turn the clock too fast for everyone else. Its
-//! misses are cheap, too. So while such databases hold over a quarter of the cache, the clock visits only them.
+//! misses are cheap, too. So while such databases hold over their part of the cache, the clock visits only them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -64,7 +64,13 @@ impl Cache {
 
     /// The memory that a database which keeps missing can count on.
     pub fn share_bytes(&self) -> usize {
-        self.budget.bytes_max() / 4 / self.shelved.lock().len().max(1)
+        self.part_beside_shelves() / self.shelved.lock().len().max(1)
+    }
+
+    /// A quarter, or as little as an eighth while their shelves' own memory would take the rest from the other databases.
+    fn part_beside_shelves(&self) -> usize {
+        let sixteenth = self.budget.bytes_max() / 16;
+        (11 * sixteenth).saturating_sub(self.budget.shelved_bytes()).min(4 * sixteenth)
     }
 
     /// The pages of a database that starts being served at `start`, which is committed.
@@ -147,14 +153,17 @@ impl Cache {
     /// Visits the largest of those, if together they have more than their part.
     fn visit_greediest(&self) -> bool {
         let sizes = self.beside_shelves();
-        let is_too_much = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() > self.budget.bytes_max() / 4;
+        let is_too_much = sizes.iter().map(|(bytes, _)| bytes).sum::<usize>() > self.part_beside_shelves();
         let largest = sizes.into_iter().max_by_key(|(bytes, _)| *bytes).filter(|_| is_too_much);
         largest.map(|(_, versions)| versions.lock().sweep(Instant::now())).is_some()
     }
 
     fn neighbours_have_much(&self) -> bool {
         let beside_shelves: usize = self.beside_shelves().iter().map(|(bytes, _)| bytes).sum();
-        let others = self.budget.staying_bytes().saturating_sub(beside_shelves + self.budget.shelved_bytes());
+        let others = self
+            .budget
+            .staying_bytes()
+            .saturating_sub(beside_shelves + self.budget.shelved_bytes() + self.budget.recent_bytes());
         others > self.budget.bytes_max() / NEIGHBOURS_PARTS
     }
 
