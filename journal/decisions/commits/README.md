@@ -27,6 +27,7 @@
 - [Hot writers start without waiting for their fill](starting-hot-writers.md)
 - [Where a writer's time goes when the cluster is short of CPU](starvation.md)
 - [Ten hot writers, and where their CPU still goes](ten-hot-writers.md)
+- [Ten hot writers of 8 GiB on one disk](ten-writers-on-one-disk.md)
 - [A third witness for every answer](third-witness.md)
 - [One small transport, not gRPC](transport.md)
 - [When zones bind, and giving one up](when-zones-bind.md)

@@ -36,6 +36,8 @@ One writer at 50 GiB held its rate, with a p99 of 1.3 s from cold and 191 ms fro
 
 ## Ten writers still miss their goal
 
+[A later change](ten-writers-on-one-disk.md) gave them their rate.
+
 They had a p99 of 37 ms from 50 to 70 s. From about 90 s they fell behind for good, and got 17.4 of their 20 MB/s over the five minutes. The compute and page server took 186 and 58 ms a MB, and under five of the twelve cores.
 Each byte of rows read 1.8 from the tier and the store, and uploaded 2.57, in 0.45 PUTs a MB. The page server peaked at 3,431 MB, far past its budget, for a reason that isn't known.
 
