@@ -99,3 +99,32 @@ Nothing was built for residents. Their routes already bring a descent's pages to
 
 **Not measured:** idle databases beside 0.3.0 in one run, wakes a second, 1 GB/s, and a real application. Databases that grew through SQL were tested only in the simulator, at 37 MB.
 There, 21 jobs that only write left 7.1% on the disks, because of the tier's sectors. A small database now leaves an eighth of its claim for those.
+
+## A job's writes hid the tables that joins read
+
+A join after a first row had a p99 of 705 ms, against 700. In a trace, the slowest joins had three rounds: the index's leaf, twenty rows, and then their related rows. The related table would have fitted in the foothold, but whole groups of it came from the store.
+A third of those databases had been written since their import. That one job had ended the guess, so a tree that it hadn't touched counted as unused. Now every tree may be used until the wakes that have been learned from add up to about one session.
+
+| idle, 256 MiB, 100 joins, one run each | a join after a row | as the first request | MB for that |
+| --- | --- | --- | --- |
+| before | 281 / 668 | 322 / 729 | 0.67 |
+| after | 273 / 476 | 278 / 542 | 0.05 |
+
+Two rounds remain, whose limit is about 560 at p99. After about 50 jobs and no session, the guess still ends.
+Databases of 128 MiB that were written through SQL gave 137 / 287 by key, 154 / 294 by index, 225 / 307 for a transaction, and 260 / 529 for the join, with 50 or 60 of each. Their copies had 8.2% on disk.
+
+## A real application misses the goal
+
+better-auth at 481 MiB, with 24 sessions a case at 1.7 a second. The link had no limit, and each is one run on four cores of a busy machine. The same page takes about 80 ms warm.
+
+| first page | idle, 059da2dd | MB | fully cold, 0.3.0 | MB |
+| --- | --- | --- | --- | --- |
+| after an import | 991 / 1,292 | 1.1 | 881 / 1,326 | 151 |
+| a returning user | 130 / 160 | 0.0 | 270 / 354 | 110 |
+| a new user | **1,040 / 1,337** | 0.7 | 384 / 604 | 111 |
+
+Every key is random text, so each lookup reads an index's leaf and then a row's, and no 7% of the file holds a new user's. By its time, the page is a chain of about seven narrow rounds, where the goal allows four. We didn't trace it.
+0.3.0 is quicker here because its warm-up fetches most of so small a database. That takes 190 MB/s at this rate, which is all of a server's share of the storm, and it gains nothing like that at 8 GiB.
+So the two designs trade time for bytes, and neither meets both 950 ms and 40 MB. **With bandwidth to spare, this is slower than the last release.**
+
+Not built: a warm-up for idle wakes whose last sessions waited for many rounds, within what is spare; and signposts for every statement of a session, which would make each lookup one round.

@@ -62,3 +62,27 @@ A trace of every read showed two more faults.
 
 - **The head went unhedged.** A blocked read lost its hedge while its own database had a prefetch waiting, and a hot set's pages are such a prefetch from the wake's first moment. Two of the three slowest first answers had all three rounds unhedged. That rule is deleted: blocked reads now take 11 MB a session, so their copies cost little.
 - **Sheets queued behind groups.** They have 30 to 60 KB, and waited up to 380 ms and went unhedged. The small lane now takes reads of up to 64 KiB.
+
+## Result
+
+One run of 059da2dd, on four cores of a machine at a load of over 100, beside the quiet figures of the first table.
+
+| fully cold, 200 MB/s | sessions | first answer | first page | later page | write | MB, requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| a new user | 48 | 579 / 828 | 2,892 / 3,758 | 30 / 1,460 | 653 / 1,177 | 120, 1,593 |
+| after an import | 24 | 613 / 984 | 3,807 / 5,120 | 282 / 2,292 | 582 / 894 | 122, 1,665 |
+
+**The price** is four to six times the requests on a full link. With 1 GB/s, the page server took about 770 ms of CPU for a session with and without it. The threshold of half a round was not run at 1 GB/s, where its two neighbours were.
+
+**What stands in the way.** Five or six levels of three wide rounds take 3,800 to 4,600 ms, so the aim of 3,000 needs two rounds for a level. That takes an outline stored in each pack, which is a change of format.
+A first answer is three rounds in series, or 395 / 658 ms with no bytes, so its aim of 550 is below the limit. Its bodies still queue on the wire, for 23 / 165 ms each, since warm-ups and whole groups keep the link busy. After an import that **missed** the 900 in this run.
+
+## The predictors that footholds were to replace
+
+A fully cold wake still happens after an eviction or a lost disk, and there each of them pays. So all stay.
+
+| part | measured | verdict |
+| --- | --- | --- |
+| hot pages | A fully cold returning user's first page took 514 / 3,027 where a new one's took 3,047 / 3,777, in one run. With only their first MiB it took 544 / 2,439. An idle returning user of better-auth took 130 / 160, and a new one 1,040 / 1,337 | Kept. No build without them was run: the new user, who knows 30% of the pages where the other knows 82%, stands for that |
+| habits, which start warm-ups | With `--warm-mb=0` and 1 GB/s, a new user's first page took 1,853 / 2,390, against 1,156 / 1,539 to 1,435 / 1,949 | Kept. To warm up without a habit would give every wake of one row up to 128 MB |
+| the head's parts | Not measured again. On a full link they cut [a head of 2.4 MB](head-and-group-sizes.md#the-head) to under 420 KB | Kept. Stored heads have them, so their reader must stay anyway |
