@@ -23,6 +23,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The disk cache, the fill and deep stacks, tested on real processes](hot-writers-tested.md)
 - [Every route and function, on large inputs](large-inputs.md)
 - [Runs on many machines](many-machines.md)
+- [Opening old clusters, and a node's helper, tested by someone else](old-clusters-and-helpers-tested.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 - [Roles' credentials and confinement, tested from outside](roles-and-confinement-tested.md)

@@ -142,3 +142,14 @@ They were read by someone who hadn't written them.
 | the scene of usage counts bytes sent, and not requests | It tests the one gate that is left. It compares the count before and after a rebuild, where it used to know both numbers |
 | a recovery keeps the way back | The behaviour changed on purpose, since version 8 already times its epochs |
 | the fault run accepts 0.3.0's 400 for `"evict": "aged"` | Changed by this reader. That release has no such call, and only its own message is accepted |
+
+## Tests changed for hung requests and replaced folders
+
+Someone who hadn't written them read these. None was run without its fix for this.
+
+| change | verdict |
+| --- | --- |
+| `a_large_commit_whose_upload_hangs…` hangs every request for that database, and not those of one second | As strict. It needs that to reach a refusal, now that an upload gets a second copy. Its message, its 25 s and the neighbour's three commits are unchanged |
+| `a_large_commit_gets_a_second_try…` hangs the store for 15 s, and not 1 | As strict. The second copy leaves at 10 s and hangs, and the refusal comes at 20, so the gateway still has to try again. As before, nothing asserts that it did. The case that it had is now `…outlasts_one_hung_upload` |
+| `it_serves_tls_with_a_given_certificate…` keeps its files in a folder, and replaces that | Stricter. The first renewal is as it was. Without Landlock, the second passes with no helper |
+| `a_compute_whose_folder_is_emptied…` damages a temporary table | Stricter. Its last assertion takes any error, but the damage first requires a nameless file in the new folder that holds the rows |

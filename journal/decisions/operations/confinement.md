@@ -63,3 +63,6 @@ A restore, an erasure, a token and a budget don't touch it. After a start in pla
 **Left.** Named files in a `--data-dir` that has been replaced stay closed until a restart.
 
 **Tests.** `it_serves_tls_with_a_given_certificate_and_follows_its_renewal`, `a_node_follows_its_keys_and_its_token_into_a_folder_that_has_replaced_theirs` and `a_compute_whose_folder_is_emptied_still_sorts_on_disk` each failed before the change.
+
+**Second reader.** The invariants hold, by reading. A request picks only among paths from the start, and the node can't bend one: it may make no link, and writes only in its own folder. Nothing limits how often it asks, so a captured node can keep its helper busy.
+The table's reason against "always" also applied to the chosen option, once a folder was replaced: [a paused helper then stopped its node](../../measurements/old-clusters-and-helpers-tested.md#the-helper). A node now waits only once for each errand.

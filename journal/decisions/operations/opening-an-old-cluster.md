@@ -56,3 +56,14 @@ An operator may restart the nodes one by one by mistake. The two releases then f
 
 `old_clusters` in the simulator's scenes opens clusters of both versions through power cuts, with nodes down, from a backup, and beside a cluster that still runs. Their old nodes are this release, told to claim less, so they test the raise and not the old formats.
 `every_stored_cluster_opens` has the real bytes, two archives of them at version 7. `local_copies::formula` has the replicas that such clusters served.
+
+## Second reader
+
+The argument holds against the code, and [on real processes](../../measurements/old-clusters-and-helpers-tested.md). No deleted gate chose how old data is read: each chose what to send or store, or waited for a finished upgrade. The readers of old pieces, grants, marks and formulas remain.
+The rebuild that used to finalize did so only below version 8, so one from version 8 keeps the way back to 0.3.0, as it did.
+
+Three things were missing here.
+
+- Invariant 1 covers only a folder that records a version. One that records none learns it from the leader, as a new folder does. A cluster with none at all opens at version 9, and so can't go back to 0.3.0 either.
+- One raised folder that returns to 0.3.0 raises that whole cluster at once, without the first step. By reading, a node that still ran 0.2.0 would then end. The manual now says so.
+- The manual's SIGKILL makes each awake database's take-over blind, and a replica that is numbered by formula can't outlast that. It gets `START_AFRESH`, as after a power cut under 0.3.0 at version 7. An idle database's replica goes on, so the manual now waits for that.

@@ -7,6 +7,8 @@
 //! The node's standard input becomes a socket to the helper, and so lasts when the node starts again in place. Each request
 //! is one byte, with a socket of its own for the answer.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
@@ -19,6 +21,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use rustix::io::retry_on_intr;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
@@ -34,6 +37,8 @@ pub(crate) const KEYS: u8 = 0;
 pub(crate) const NAMELESS_FILE: u8 = 1;
 pub(crate) const FIRST_FILE: u8 = 2;
 const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
+const NO_ANSWER: &str =
+    "a folder is closed to this node, and its helper gives no answer, so restart the node";
 
 pub(crate) static IN_USE: OnceLock<Errands> = OnceLock::new();
 
@@ -104,17 +109,36 @@ pub(crate) fn ask(request: u8) -> io::Result<UnixStream> {
 fn or_by_helper(own: io::Result<File>, request: impl FnOnce(&Errands) -> Option<u8>) -> io::Result<File> {
     let is_barred = own.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied);
     let Some(request) = IN_USE.get().filter(|_| is_barred).and_then(request) else { return own };
-    let answer = ask(request).and_then(|socket| {
-        socket.set_read_timeout(Some(OPENING_TIME_MAX))?;
-        receive(socket.as_fd())
-    });
-    match answer {
+    match await_answer(request) {
         Ok((_, Some(file))) => Ok(file.into()),
         Ok((number, None)) => Err(io::Error::from_raw_os_error(number.into())),
-        Err(error) => Err(io::Error::other(format!(
-            "the folder is closed to this node, and its helper gives no answer ({error}), so restart the node"
-        ))),
+        Err(_) => Err(io::Error::other(NO_ANSWER)),
     }
+}
+
+/// Callers hold threads that serve others, so none waits for an errand whose last answer is still overdue.
+fn await_answer(request: u8) -> io::Result<(u8, Option<OwnedFd>)> {
+    static OVERDUE: Mutex<BTreeMap<u8, UnixStream>> = Mutex::new(BTreeMap::new());
+    let is_pending = |answer: &io::Result<_>| {
+        answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    };
+    if let Entry::Occupied(last) = OVERDUE.lock().entry(request) {
+        let answer = receive(last.get().as_fd());
+        if is_pending(&answer) {
+            return answer;
+        }
+        last.remove();
+    }
+    let answer = ask(request).and_then(|socket| {
+        socket.set_read_timeout(Some(OPENING_TIME_MAX))?;
+        let answer = receive(socket.as_fd());
+        if is_pending(&answer) {
+            socket.set_nonblocking(true)?;
+            OVERDUE.lock().insert(request, socket);
+        }
+        answer
+    });
+    answer.inspect_err(|error| tracing::warn!(%error, "{NO_ANSWER}"))
 }
 
 /// Reads a file that the node's options name, even if its folder has been replaced.

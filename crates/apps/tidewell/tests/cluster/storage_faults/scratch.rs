@@ -3,12 +3,16 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::json;
-use tidewell_testkit::{Cluster, Stream};
+use tidewell_testkit::{Cluster, Stream, eventually};
 
 use super::fill;
 use crate::start;
 
+const SORT: &str = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 30000)
+        SELECT count(*) FROM (SELECT randomblob(1000) AS x FROM n ORDER BY x LIMIT -1 OFFSET 1)";
 const VALUE: &str = "printf('%.1000c', 'v')";
 
 /// Changes one bit of a value in each nameless file that the database's compute holds open.
@@ -75,9 +79,7 @@ async fn a_compute_whose_folder_is_emptied_still_sorts_on_disk() {
     let folder = cluster.node(&cluster.api().compute_of("shop").await).data_dir;
     fs::remove_dir_all(&folder).unwrap();
     fs::create_dir(&folder).unwrap();
-    let sort = "WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 30000)
-        SELECT count(*) FROM (SELECT randomblob(1000) AS x FROM n ORDER BY x LIMIT -1 OFFSET 1)";
-    assert_eq!(shop.value(sort).await, 29_999);
+    assert_eq!(shop.value(SORT).await, 29_999);
     let mut stream = shop.stream();
     stream.rows("CREATE TEMP TABLE t (x)").await;
     stream.rows(&fill(30_000, VALUE)).await;
@@ -86,4 +88,30 @@ async fn a_compute_whose_folder_is_emptied_still_sorts_on_disk() {
         stream.execute("SELECT sum(length(x)) FROM t", &[]).await.is_err(),
         "the rows aren't in the folder"
     );
+}
+
+#[tokio::test]
+async fn a_compute_waits_only_once_for_a_paused_helper_and_logs_why_its_sorts_fail() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().create("shop").await;
+    shop.run("CREATE TABLE t (x)").await;
+    let compute = cluster.node(&cluster.api().compute_of("shop").await);
+    if cluster.metric(&compute.name, "tidewell_files_confined").await != Some(1.0) {
+        return eprintln!("this kernel has no Landlock, so no node asks its helper");
+    }
+    fs::remove_dir_all(&compute.data_dir).unwrap();
+    fs::create_dir(&compute.data_dir).unwrap();
+    let helper = fs::read_to_string(format!("/proc/{0}/task/{0}/children", compute.pid)).unwrap();
+    let helper = Pid::from_raw(helper.trim().parse().unwrap());
+    kill(helper, Signal::SIGSTOP).unwrap();
+    let mut outcomes = Vec::new();
+    for _ in 0..3 {
+        outcomes.push(shop.execute(SORT, &[]).await.map(drop).map_err(|failure| failure.code));
+    }
+    kill(helper, Signal::SIGCONT).unwrap();
+    assert_eq!(outcomes, vec![Err("SQLITE_FULL".into()); 3]);
+    eventually("it sorts again", async || shop.execute(SORT, &[]).await.is_ok()).await;
+    let waits = || cluster.log(&compute.name).matches("its helper gives no answer").count();
+    eventually("it has logged the cause", async || waits() > 0).await;
+    assert_eq!(waits(), 1);
 }
