@@ -55,3 +55,8 @@ These are TCP segments that the leader receives / sends for each branch, without
 
 The gateway's gain is from gathering, and the page servers' from leisure. This gateway had only 20 branches a second. At the fleet's 55, one write in 3 ms allows six for each branch.
 The leader's CPU for a branch went from 20.5 to 18.7 ms, which at this rate is nearly all Raft's rounds. The median wait for the first write went from 478 to 485 ms.
+
+## What stands in the way
+
+**1,000 branches a second have not been measured since,** on one machine or on many. By extrapolation the leader would receive 35,000 to 48,000 segments a second for them, beside Raft's and the heartbeats'.
+A first write still waits for some twenty calls to the leader in turn, and for two writes to the store. The team's window allows that rate only while an audit entry takes under about 55 ms.

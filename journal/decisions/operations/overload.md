@@ -123,5 +123,9 @@ In debug builds on a busy machine, five times capacity went from 65% and 60% to 
 With 70 clients of 50 ms queries beside 58 writers on 50 databases, refusals began within seconds. The slowest query took 6.9 s, and 2.5 s in the second half. Earlier runs of a like load had 10 to 26 s.
 
 **Inserts, again.** An optimized build with the rule on writers on trial answered 90%, 84% and 82% of capacity at 2, 5 and 10 times it. Each is one run on four cores of a busy machine, whose capacity was 53 to 67 a second. At ten times, 391 of 12,116 inserts got no answer in 5 s.
+A later build gave 64% at twice capacity, while a fault run shared the gateway's and the clients' cores. Once that had ended, it gave 90% and 80%. We take the sharing for the cause, and haven't shown that.
+With that build a new compute ended an overload by the check at 15 s, as did one that came back from a crash.
+
+**A long outage.** The episode `catalog-outages` now lasts a third of its run, and commits with a team's token. One run of 390 s at `--rate 20` had three outages of about 140 s, and every promise held.
 
 **Two fault runs** had each failed once on a starved machine: the outage of the catalog, at an eviction, and going on after a power cut. Each passed three times here, on four cores that it shared with two other fault runs and the simulator, so their causes are still unknown. The eviction can't have waited for the episode's own outage, since one comes before it and the other after the heal.
