@@ -79,8 +79,9 @@ fn outlives_a_full_disk(role: &'static str) {
         assert!(api.healthy(Some(&lab.nodes[node].name)).await);
         let names = ["a", "b", "c", "d", "e", "f", "g", "h"];
         let databases = join_all(names.map(|name| api.create(name))).await;
+        join_all(databases.iter().map(|it| it.run("CREATE TABLE awake (x)"))).await;
         lab.fill_disk(node);
-        // All at once, so that some reach a log node before it has seen that its disk is full.
+        // All at once and with no wake to wait for, so that some reach a log node before it has seen that its disk is full.
         join_all(databases.iter().map(|it| it.run("CREATE TABLE t AS SELECT randomblob(500000)"))).await;
         for name in names {
             // A member's log has some room in advance.
