@@ -205,7 +205,7 @@ fn interpret(text: &str) -> Failure {
         ["so nothing was sent", "this request with no answer"].iter().any(|it| text.contains(it));
     let code = match codes.into_iter().find(|code| text.contains(code)).filter(|_| !is_drivers) {
         Some(code) => code,
-        None if network.iter().chain(&bare).any(|words| text.contains(words)) => {
+        None if is_drivers || network.iter().chain(&bare).any(|words| text.contains(words)) => {
             return Failure::local(Failure::NO_ANSWER, text);
         }
         None => "an unknown error",
