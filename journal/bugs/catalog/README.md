@@ -6,6 +6,7 @@
 - [Drained log nodes take a creation along](bug-drained-log-nodes-take-a-creation-along.md)
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
 - [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
+- [`nodes go-on` reported success while a database still waited](bug-go-on-answers-too-soon.md)
 - [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
 - [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)

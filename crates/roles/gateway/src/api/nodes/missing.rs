@@ -52,10 +52,14 @@ impl Roll {
         self.keepers().filter(|node| !node.state.alive).map(|node| node.state.info.name.clone()).collect()
     }
 
-    /// Whether the leader has heard from each log node, or has given it up.
+    /// Whether the leader has heard from each log node, or has given it up. It must also have judged each compute, since a
+    /// database waits for log nodes only once its compute is known to be gone.
     fn is_settled(&self) -> bool {
+        let is_heard = |node: &NodeReport| node.state.alive && node.vitals.versions.is_some();
         let mut logs = self.keepers().filter(|node| node.state.info.role == Role::Log);
-        logs.all(|node| node.is_given_up || node.state.alive && node.vitals.versions.is_some())
+        let mut computes = self.nodes.iter().filter(|node| node.state.info.role == Role::Compute);
+        logs.all(|node| node.is_given_up || is_heard(node))
+            && computes.all(|node| !node.state.alive || is_heard(node))
     }
 }
 
