@@ -137,6 +137,8 @@ fn zones_do_not_bind_while_a_compute_that_cannot_hear_of_the_third_may_commit() 
         assert!(!zones_bind(lab).await, "the promise has started");
         lab.heal().await;
         until_zones_bind(lab).await;
+        // Whichever compute is back first takes over, and a write that met the old one would be left in doubt.
+        assert_eq!(rows(&shop).await, 0);
         shop.run(SMALL).await;
         [of_b, late].into_iter().for_each(|node| lab.pause(node));
         assert!(timeout(Duration::from_millis(500), shop.script(SMALL)).await.is_err(), "it has committed");
