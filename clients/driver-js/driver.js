@@ -189,6 +189,22 @@ test("Node's own HTTP client and fetch report each kind of failure alike", async
   }
 });
 
+test("a server that accepts and stays silent has been sent nothing only if TLS was still shaking hands", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  for (const [scheme, code] of Object.entries({ https: "UNAVAILABLE", http: "OUTCOME_UNKNOWN" })) {
+    const server = createServer((socket) =>
+      socket.once("data", () => {
+        t.mock.timers.tick(10_000);
+        socket.destroy();
+      }),
+    );
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    const client = createClient({ url: `${scheme}://127.0.0.1:${server.address().port}`, retryMs: 0 });
+    await assert.rejects(client.execute(DEBIT), { code });
+    server.close();
+  }
+});
+
 test("CommonJS gets the same driver, and a local database gets libSQL's", async () => {
   assert.equal(createRequire(import.meta.url)("@tidewell/client").createClient, createClient);
   await assert.rejects(createClient({ url: ":memory:" }).execute("SELECT * FROM accounts"), LibsqlError);

@@ -2,6 +2,7 @@
 
 import { request as requestInClear } from "node:http";
 import { request as requestWithTls } from "node:https";
+import { TLSSocket } from "node:tls";
 import { urlToHttpOptions } from "node:url";
 
 /** @import { Transport } from "./endpoint.js" */
@@ -10,18 +11,29 @@ import { urlToHttpOptions } from "node:url";
 const CONNECT_MS_MAX = 10_000;
 const SILENCE_MS_MAX = 300_000;
 
+/**
+ * Whether it has yet to connect or to finish its TLS handshake. Until then no byte of a request leaves.
+ * @param {import("node:net").Socket | null} socket
+ */
+function isOpening(socket) {
+  if (!socket || socket.destroyed) return false;
+  return socket.connecting || (socket instanceof TLSSocket && !socket.getPeerFinished());
+}
+
 /** @type {Transport} */
 export function nodeTransport(base, headers) {
   const { protocol, hostname, port, path: root } = urlToHttpOptions(new URL(base));
   const request = protocol === "https:" ? requestWithTls : requestInClear;
   return (path, { method, body, signal }) =>
     new Promise((resolve, reject) => {
-      const sent = request({ hostname, port, path: root + path, method, headers, signal, timeout: CONNECT_MS_MAX });
-      // This takes effect once it has connected.
-      sent.setTimeout(SILENCE_MS_MAX, () => {
-        const code = sent.socket?.connecting ? "UND_ERR_CONNECT_TIMEOUT" : "ETIMEDOUT";
-        sent.destroy(Object.assign(new Error("timed out"), { code }));
-      });
+      const sent = request({ hostname, port, path: root + path, method, headers, signal, timeout: SILENCE_MS_MAX });
+      /** @param {string} code */
+      const giveUp = (code) => sent.destroy(Object.assign(new Error("timed out"), { code }));
+      sent.on("timeout", () => giveUp("ETIMEDOUT"));
+      if (!sent.reusedSocket) {
+        const timer = setTimeout(() => isOpening(sent.socket) && giveUp("UND_ERR_CONNECT_TIMEOUT"), CONNECT_MS_MAX);
+        sent.on("close", () => clearTimeout(timer));
+      }
       sent.on("error", reject).on("response", (reply) => {
         let text = "";
         reply.setEncoding("utf8").on("error", reject);

@@ -36,7 +36,7 @@ async fn it_keeps_its_promises_through_refusals_and_lost_requests() {
     let api = cluster.api();
     api.import("shop", sqlite_file(SCHEMA)).await.unwrap();
     program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
-    assert!(succeeds(&mut program).await.contains("pass 12"));
+    assert!(succeeds(&mut program).await.contains("pass 13"));
 }
 
 #[tokio::test]
