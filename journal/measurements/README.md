@@ -30,6 +30,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
 - [Fills, salvage and loans, tested on real processes](storage-tested.md)
 - [The catalog's reworked leader, terms and joins under test](the-leader-and-its-terms-tested.md)
+- [The manual, followed by a newcomer](the-manual-followed.md)
 - [The peak on one machine](the-peak-on-one-machine.md)
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
