@@ -22,6 +22,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Hot writers on many machines](hot-writers-on-many-machines.md)
 - [The disk cache, the fill and deep stacks, tested on real processes](hot-writers-tested.md)
 - [Every route and function, on large inputs](large-inputs.md)
+- [The leader's links, the drivers' transports, leaping rowids and zones, on real processes](links-drivers-and-zones-tested.md)
 - [Runs on many machines](many-machines.md)
 - [Opening old clusters, and a node's helper, tested by someone else](old-clusters-and-helpers-tested.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)

@@ -153,3 +153,14 @@ Someone who hadn't written them read these. None was run without its fix for thi
 | `a_large_commit_gets_a_second_try…` hangs the store for 15 s, and not 1 | As strict. The second copy leaves at 10 s and hangs, and the refusal comes at 20, so the gateway still has to try again. As before, nothing asserts that it did. The case that it had is now `…outlasts_one_hung_upload` |
 | `it_serves_tls_with_a_given_certificate…` keeps its files in a folder, and replaces that | Stricter. The first renewal is as it was. Without Landlock, the second passes with no helper |
 | `a_compute_whose_folder_is_emptied…` damages a temporary table | Stricter. Its last assertion takes any error, but the damage first requires a nameless file in the new folder that holds the rows |
+
+## A benchmark, two scenes and `go-on`
+
+Someone who hadn't written these read them, and ran none.
+
+| change | verdict |
+| --- | --- |
+| `cart` gives PostgreSQL and Tidewell the same busy keys | Fair, and fairer than before. The salt only decides which ids are busy, both systems are measured in one process, and each run still draws a new one. So rates from different runs can't be paired. The step from 0.54 to between 0.68 and 0.82 is no gain of the server's, and three draws are few |
+| `outlives_a_full_disk` wakes its databases before it fills the disk | As strict for what it asserts: a write must still fail for want of room, and the node must outlive that. It no longer has wakes meet a disk that has just filled. The writes still race the node's sampler, so its comment is truer than "always" |
+| `zones_do_not_bind_while…` reads before it writes after the heal | As strict. Both assertions are unchanged, and the write must still succeed. The promises allow a write to be left in doubt at a take-over |
+| `go-on` waits for the leader's word on each compute | Sound. It only delays an answer, and gives up no more nodes by itself. It narrows the window without closing it: after 4 s it still answers from an unsettled list, and it doesn't wait until a gone compute's rows have been reviewed. Either can give a 200 too soon, which loses nothing |
