@@ -1,11 +1,13 @@
 //! The balancer against a model of a cluster, in which every move succeeds.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tidewell_catalog_state::leader::{Balancer, Liveness, Move, Workers};
 use tidewell_core::{DatabaseId, NodeName, mix};
 use tidewell_wire::balance::{Burdens, Candidate, Total};
 use tidewell_wire::fleet::{NodeInfo, Role, Vitals};
+use tidewell_wire::links::{Condition, Far};
 
 use crate::Catalog;
 use crate::leader::info;
@@ -218,6 +220,23 @@ fn a_node_that_keeps_restarting_soon_gets_nothing_until_it_stops() {
     assert!(got_work[0] && !got_work[2..].contains(&true), "{got_work:?}");
     model.run(150);
     model.assert_level();
+}
+
+#[test]
+fn a_link_that_has_been_slow_keeps_work_only_from_the_node_that_is_blamed_for_it() {
+    for (condition, receivers) in [(Condition::Recovering, "compute-2 compute-3"), (Condition::Slow, "")] {
+        let mut model = Model::new(&format!("{USUAL} page-3"));
+        model.add(400, 1.0, FIRSTS);
+        for compute in ["compute-1", "compute-2", "compute-3"] {
+            model.fleet.reported(&compute.into(), [(Far::Node("page-3".into()), condition)].into());
+        }
+        model.fleet.tick(Duration::ZERO);
+        let moves = model.run(ROUNDS_IN_TWO_MINUTES);
+        let to =
+            |role| BTreeSet::from_iter(moves.iter().filter(|it| it.role == role).map(|it| it.to.as_str()));
+        assert_eq!(to(Role::Compute), receivers.split_whitespace().collect());
+        assert_eq!(to(Role::Page), ["page-2"].into());
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{NodeInfo, Role};
+use tidewell_wire::links::{BadLinks, Condition};
 use tidewell_wire::ring::{Ring, Stretch};
 
 use crate::leader::choice::PRESSURE_HIGH;
@@ -34,12 +35,15 @@ impl Workers {
         let can_wake = BTreeSet::from_iter(log_machines).len() >= 3
             && fleet.workers(Role::Gateway).all(|gateway| gateway.vitals.pressure == 0);
         let bad_links = fleet.links_at_both_ends();
+        // On a noisy network nearly every node has such a link, so it counts only against the end that is blamed for it.
+        let work_again = |links: &BadLinks| links.values().all(|it| *it == Condition::Recovering);
         let nodes = ROLES.into_iter().flat_map(|role| fleet.workers(role)).map(|peer| {
             let info = peer.state.info.clone();
             let is_full = peer.vitals.pressure >= PRESSURE_HIGH;
             let has_room = is_sound(&peer)
                 && !is_full
-                && !bad_links.contains_key(&info.name)
+                && peer.measure.is_none()
+                && bad_links.get(&info.name).is_none_or(work_again)
                 && (can_wake || info.role != Role::Compute);
             (info.name.clone(), Worker { info, changed: peer.changed, has_room, is_full })
         });
