@@ -120,7 +120,86 @@ These are the shares of the median machine's CPU time during the storm, in %, an
 By then the storm's own databases were being suspended and uploaded, and that gave the catalog 6,000 to 7,000 commands a second. Their mean wait rose from 20 ms to 500, and a slow wake's route from 30 ms to 500.
 
 The leader's process used 2.4 cores, and its tunnel 0.7, while its host withheld 3. No function had a tenth of its profile, and no thread was full. It changed three times in 8 s, twice because it found its own links slow.
-Both times it handed over to the other member with the lower number, whose host withheld as much, while the third member's withheld almost nothing. The longest wakes waited 5 s for pages, which I didn't trace.
+Both times it handed over to the other member with the lower number, whose host withheld as much, while the third member's withheld almost nothing. A leader now chooses the quickest heir, which only a unit test shows. The longest wakes waited 5 s for pages, which I didn't trace.
 
 **A zone's loss at twice the brief's storm is also the leader's.** A member led after 0.5 s, and answered 9,000 to 11,000 commands a second for the next 10 s, each in about 200 ms. A slow commit spent 98% of its time waiting for its take-over.
 One wake that was under way at the loss took 11.4 s, and I don't know why. The next longest took 4.9.
+
+## Density
+
+**The answer is no, on these machines.** Nothing was lost or wrong, but hot writers missed every goal, and most other figures missed theirs. Until a zone was lost the storage machines were over half idle, and the computes were the limit.
+
+Two clusters ran side by side, on machines like those above, at 059da2dd in the `optimized` profile. Every figure is from one run, measured for each machine.
+A *share* was a storage machine of 8 cores, a gateway and compute of 8, a generator of 4 and three stores of 2. One cluster had three shares and the other nine.
+
+```sh
+tidewell-load --connections 15000 peak --streamed --compressibility 32 --schemas shop,wiki --sizes-mb 128:30,384:35,1280:28:wiki,6400:7:wiki \
+    --shares N --population 1333×N --session-mb 1024 --hot-mb 1024 --warm-up 30 --stall-seconds 150 --by-hand --run NAME --shard I/N
+```
+
+The rates and counts were whole, and **the databases had an eighth of the brief's sizes.** Tiers had 14 GB, which held the woken databases' footholds, and logs 4 GB a machine. Page servers had their default memory.
+These things were not as the brief or the tool would have them:
+
+- A segment needs three log machines, so three can't lose one. Each of the three ran two log nodes, under two `--machine` labels.
+- Computes had `--cache-mb 1024` for the first phase on three machines. I then restarted all computes with 4096, to take them out of the question. That failed, since the hot tables grow at the full rate, to about 3 GiB by the end.
+- On nine machines, that restart fell in the first seconds of the warm-up, and my kill came 6 to 8 s after the peak.
+- No cache was restarted between phases, and the store's 200 MB/s for each page server was split evenly among its three stores.
+
+Waits are p99s in ms, and a pair is three machines / nine. Bold figures miss a must.
+
+| | first answer | idle first page | commit | hot commit | hot rows committed, % | longest first answer or ordinary commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| must, before any fault | 600 | 1,200 | 50 | 150 | 95 | |
+| calm | **904** / **635** | **3,449** / **2,916** | **186** / **104** | **52,000** / **15,000** | **88** / 101 | 1,104 / 885 |
+| before the pause | **1,519** / **1,077** | **4,018** / **4,069** | **352** / **92** | **70,000** / **64,000** | 100 / **88** | 2,177 / 2,494 |
+| uploads stalled for a minute | 836 / 1,243 | 4,395 / 4,968 | 164 / 233 | 66,000 / 101,000 | 91 / 76 | 1,326 / 4,067 |
+| must, after a zone's loss | 2,000 | | | 5,000 | | 5,000 |
+| after the kill | 1,989 / 1,996 | 8,790 / 13,443 | 485 / 1,560 | **37,000** / **39,000** | 77 / 72 | 2,236 / **5,046** |
+| after the pause | **7,295** / 1,575 | 22,659 / 7,602 | 1,167 / 642 | **42,000** / **39,000** | 33 / 84 | **7,811** / 2,288 |
+| that zone still paused | 1,012 / 2,159 | 5,136 / 6,062 | 256 / 351 | 70,000 / 70,000 | 27 / 39 | 1,036 / 3,365 |
+| after it resumed, as zombies | 860 / 1,234 | 3,234 / 3,901 | 139 / 380 | 40,000 / 40,000 | 29 / 56 | 930 / 3,015 |
+
+A hot commit that isn't sent 10 s after the storm's end counts as missed, so those waits are lower bounds. Rows of a backlog count when they commit, so a share can pass 100.
+The calm medians on nine machines were 225 for a first answer, 803 for an idle first page, 26 for a commit and 76 for a hot one. Three times the machines gave no worse figures, but with such misses that says little of scaling.
+
+### Where it went
+
+These are the calm phase's means on nine machines, in ms. The limits are counted as above, with one round of the store for an idle database.
+
+| request | limit | band, and its share | route | start, hops and queues | SQL | pages | lock | log |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| wake, typical | 135 | 102 to 205, 24% | 13 | 91 | 0.6 | 41 | 0 | 1.3 |
+| wake, slowest | 285 | 410 to 819, 4% | 12 | 218 | 0.5 | 238 | 0 | 4.7 |
+| a statement that fetches, slowest | 285 | 410 to 819, 3% | | 95 | 1.0 | 386 | 0 | 1.9 |
+| commit, typical | 6.3 | 13 to 26, 40% | | 7.3 | 0.1 | 0 | 0 | 11 |
+| commit, slowest | 6.3 | 51 to 102, 5% | | 34 | 0.2 | 0 | 0 | 30 |
+| hot commit, typical | 10 | 51 to 102, 8% | | 35 | 7.3 | 4.2 | 14 | 15 |
+| hot commit, slowest | 10 | 1,638 to 3,277, 2% | | 1,683 | 9.4 | 179 | 57 | 23 |
+
+Sixteen more wakes took 6 to 8 s, mostly for the lock, so they seem to be hot writers' own. The rest of a hot commit's 15 s was spent at its client, behind the 32 that a writer may have under way.
+
+| % of CPU time: median machine (the worst) | computing | kernel and sending | waiting for disk | withheld | idle | MB/s in / out | disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| storage, of nine | 13 (20) | 15 (20) | 2 (3) | 5 (25) | 61 | 69 / 54 | 29 (40) |
+| storage, of three | 11 (17) | 13 (15) | 3 (8) | 10 (48) | 56 | 56 / 50 | 30 (58) |
+| compute, of nine | 27 (66) | 17 (21) | 0 | 5 (44) | 33 | 80 / 100 | 7 (34) |
+| compute, of three, with 1 GB | 43 (48) | 19 (21) | 1 | 25 (64) | 12 | 64 / 86 | 71 (80) |
+
+Across the nine, a page server's mean read took 79 ms on the median machine and 236 on the last, which took the most records. A sync took 0.45 and 1.45, and the last one's host withheld most.
+
+### Each miss's cause
+
+- **Hot writers start cold in each phase, and their compute can't work off the backlog.** A compute takes 1.9 cores for ten warm writers whose indexes fit its memory. With 1 GB it took 4.2, and read 37,000 pages a second from its disk. While its writers read that disk or cold pages, a full compute committed what 16 to 23 of them send, and less if its host withheld cores. Its profile was flat.
+- **They lay unevenly, and stayed so.** After my restart the nine computes had about 21, 20, 20, 10, 10, 10, 4, 0 and 0. Later phases were as uneven, since computes whose hosts withheld most were passed over for their slow links. The balancer moved one primary in 90 s.
+  By reading, it has two reasons. Seven computes of nine had a link that had lately been slow, and so got no work, though only three were blamed for that. And a warm primary stays until its compute's load is 2,500 for each core, which takes about twenty hot writers.
+  Since then, a link that is only recovering keeps work from just the node that is blamed for it. The balancer's model shows that, and no run on real machines has. The second reason stands.
+- **Ordinary commits** share those computes and their tunnels. Their time is in hops and the log's round trip, and a sync's p99 was 4 ms.
+- **Idle first pages** make about ten statements, each through those same queues, and the slowest wait for the store several times. Even with no queue they come [close to their must](the-peak-on-one-machine.md).
+- **After a zone's loss, page servers are the limit too.** Cold hot writers queued up to 16,000 reads on one, which used five cores, and its mean read took 5 s. In the worst run the other survivor's host withheld half of its CPU, and it served almost nothing. That is the 7.3 s of the first answers.
+
+**Page servers also passed their memory budget** of 2.0 GB. Their resident size reached 2.1 GB when calm, 3.2 in the stall, and 3.0 to 4.3 after a zone's loss. I didn't find what held it.
+
+### What stands in the way
+
+Wakes are within twice their limit at full count, and the store's two rounds are nearly all of that. Commits' tails can't be told from these machines' own, whose bare round trips have a p99 of up to 37 ms. That needs machines that keep their cores.
+Hot writers are the open problem: a compute has too little to spare for one that is cold, and nothing places them by what they will cost.
