@@ -28,6 +28,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 - [Roles' credentials and confinement, tested from outside](roles-and-confinement-tested.md)
+- [Seals, slots, the disk cache and slow listings, tested on real processes](seals-and-slots-tested.md)
 - [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
 - [Fills, salvage and loans, tested on real processes](storage-tested.md)
 - [The catalog's reworked leader, terms and joins under test](the-leader-and-its-terms-tested.md)

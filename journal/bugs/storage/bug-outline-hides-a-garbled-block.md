@@ -28,7 +28,7 @@ A bad seal then starts the usual rescue, which saves the outline and the leaves 
 | option | cost | why not |
 | --- | --- | --- |
 | check before the commit | a round of 175 ms in most first writes | the first transaction's p99 is the main job |
-| check every block that the wake has read | about 30 MB for each session that writes | a block that no commit changed can't lose one |
+| check every block that the wake has read | about 30 MB for each session that writes | a block that no commit changed can't lose one. That was [wrong for upper pages](#the-second-reading-upper-pages) |
 | read only the slots and interior pages again | three small requests a block | the tier can hide a garbled leaf too, and upper blocks need their seal |
 | read the changed pages through an empty cache | fetches again all that a cold wake has just fetched | |
 | **chosen:** changed groups, after the commit | a block for each changed page outside the wake set, once in 15 minutes | |
@@ -36,3 +36,20 @@ A bad seal then starts the usual rescue, which saves the outline and the leaves 
 A settled head stores its whole manifest afresh, so a garbled manifest needs no such check.
 
 **Tests.** `hidden_damage` has three. Without the check, the two that garble a slot lose their row.
+
+## The second reading: upper pages
+
+[A tester](../../measurements/seals-and-slots-tested.md) found that the check holds for every changed group, and that it missed the way down to one.
+An upper interior page that the wake set has no room for lies in a bucket, which a commit below it doesn't change. An outline hid a flip there, and four commits of four gave `DAMAGED` after an eviction. 0.3.0 refused such a commit.
+That takes about 30 GB, or a schema that fills the wake set.
+
+**Fix.** The check also takes the buckets of upper and wide pages that the wake set lacks, if the server has the block or its map in memory. A database whose wake set has them all pays nothing.
+
+| option | why not |
+| --- | --- |
+| every such bucket that the tier has | On paper, hundreds or thousands of requests for each wake that writes |
+| find each changed group's ancestors | On paper. Nothing points upwards, so each such wake would read and parse all upper pages |
+
+**Left.** If that map leaves memory before the wake goes quiet, as in a restart, the bucket isn't checked. The cost at 50 GiB wasn't measured.
+
+**Test.** `and_one_below_an_upper_page_that_the_wake_set_has_no_room_for`.

@@ -86,3 +86,7 @@ A fully cold wake still happens after an eviction or a lost disk, and there each
 | hot pages | A fully cold returning user's first page took 514 / 3,027 where a new one's took 3,047 / 3,777, in one run. With only their first MiB it took 544 / 2,439. An idle returning user of better-auth took 130 / 160, and a new one 1,040 / 1,337 | Kept. No build without them was run: the new user, who knows 30% of the pages where the other knows 82%, stands for that |
 | habits, which start warm-ups | With `--warm-mb=0` and 1 GB/s, a new user's first page took 1,853 / 2,390, against 1,156 / 1,539 to 1,435 / 1,949 | Kept. To warm up without a habit would give every wake of one row up to 128 MB |
 | the head's parts | Not measured again. On a full link they cut [a head of 2.4 MB](head-and-group-sizes.md#the-head) to under 420 KB | Kept. Stored heads have them, so their reader must stay anyway |
+
+## The second reading
+
+A tester found no way to a wrong page: a map is of one immutable block, its slots must agree with the directory, and each page with its own checksum. [A run with flipped bits on a full link](../../measurements/seals-and-slots-tested.md) agreed.

@@ -11,12 +11,13 @@ use crate::Reader;
 const SHEETS_AT_ONCE: usize = 64;
 
 impl Reader {
-    /// Those in the groups of these pages, and in the groups that this generation's checkpoints have changed. It leaves out
-    /// the blocks that this generation has uploaded.
+    /// Those in the groups of these pages, in the groups that this generation's checkpoints have changed, and on the way
+    /// down to them. It leaves out the blocks that this generation has uploaded.
     pub async fn cached_blocks_under(&self, pages: &[PageNo], generation: Generation) -> Result<Vec<Extent>> {
         self.load_parts().await?;
         let is_new = |block: Extent| block.owner.is_none() && block.object.generation == generation;
         let mut groups = self.groups_of(pages).await?;
+        groups.extend(self.visited_crown());
         if self.snapshot.outline.packs.iter().any(|pack| pack.id.generation == generation) {
             let rows = self.snapshot.table.rows().filter(|&row| is_new(self.snapshot.layer(row).extent));
             groups.extend(rows.map(|row| row.group));
@@ -29,6 +30,16 @@ impl Reader {
             }
         }
         Ok(cached)
+    }
+
+    /// The buckets with pages above the groups that the wake set lacks, if they have been read lately. Nothing records
+    /// which of those a commit has passed through, and a large database has thousands.
+    fn visited_crown(&self) -> impl Iterator<Item = GroupKey> {
+        let crown = &self.snapshot.outline.crown;
+        let is_in_memory = |block| self.is_cached(block) || self.store.knows_slots(self.database, block);
+        let lacking = crown.upper.iter().chain(&crown.wide).filter(|&&page| !self.snapshot.carries(page));
+        let buckets = lacking.map(|&page| GroupKey::bucket_of(page, self.size()));
+        buckets.filter(move |&bucket| self.extents(bucket).any(is_in_memory))
     }
 
     /// A page of the wake set is read without its group. The pages must ascend.
