@@ -199,7 +199,13 @@ Across the nine, a page server's mean read took 79 ms on the median machine and 
 
 **Page servers also passed their memory budget** of 2.0 GB. Their resident size reached 2.1 GB when calm, 3.2 in the stall, and 3.0 to 4.3 after a zone's loss. I didn't find what held it.
 
-### What stands in the way
+### Branches, on the nine
+
+Afterwards one team made and deleted 1,000 branches a second for 45 s, through three of the nine gateways (`branches --rate 1000 --seconds 45 --writers 200 --cold-rate 10 --population 1000 --sizes-mb 8`). The cluster kept up.
+The wait for the first write was 909 / 2,057 / 2,562 ms. Others' wakes had a p99 of 606, and their commits 59. The leader answered 13,800 commands a second on 2.5 cores, and took 28,000 TCP segments a second, the tunnel's included.
+A fleet this narrow shares more packets, so that doesn't answer [the question for 300 machines](count-a-third-time.md#1000-branches-a-second-are-still-too-many).
+
+## What stands in the way
 
 Wakes are within twice their limit at full count, and the store's two rounds are nearly all of that. Commits' tails can't be told from these machines' own, whose bare round trips have a p99 of up to 37 ms. That needs machines that keep their cores.
 Hot writers are the open problem: a compute has too little to spare for one that is cold, and nothing places them by what they will cost.
