@@ -6,4 +6,6 @@ Two scenes of `lost_zones` began to fail after unrelated changes had shifted the
 
 **Fix.** The command also waits until the leader has heard from each compute, or has found it dead.
 
+A second reader found that this only narrows the window. After 4 s the command still answers from the list as it is, and it doesn't wait for a gone compute's rows to be reviewed. An early 200 loses nothing, and `nodes list` then names the wait.
+
 **Tests.** `log_nodes_of_two_zones_are_not_given_up_together` and `nor_is_that_zone_given_up_beside_an_anchor_that_came_back_empty`, unchanged.

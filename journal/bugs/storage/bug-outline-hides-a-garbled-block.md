@@ -53,3 +53,5 @@ That takes about 30 GB, or a schema that fills the wake set.
 **Left.** If that map leaves memory before the wake goes quiet, as in a restart, the bucket isn't checked. The cost at 50 GiB wasn't measured.
 
 **Test.** `and_one_below_an_upper_page_that_the_wake_set_has_no_room_for`.
+
+The author of the first check read that fix. It only adds blocks to those that are read, so it can cost time and bytes, but no answer.
