@@ -268,7 +268,10 @@ impl Session {
         let (start, path) = (self.record.now(), format!("databases/{}/suspend", database.name));
         let failure = self.client.call("POST", &path, json!({"evict": "aged"})).await.err();
         let is_from_0_3 = |it: &Failure| it.status == 400 && it.message.contains("expected a boolean");
-        let failure = failure.filter(|failure| failure.code != "EVICTED" && !is_from_0_3(failure));
+        if failure.as_ref().is_some_and(is_from_0_3) {
+            return;
+        }
+        let failure = failure.filter(|failure| failure.code != "EVICTED");
         self.record.add(start, database.life, What::Call { call: "evict".into(), failure });
     }
 
