@@ -711,3 +711,54 @@ or 8 for the largest cluster. Each run saturates its cluster, and the counts are
 | `storm --streamed --sizes-mb 16 --compressibility 8 --wakes 2000 --seconds 2 --writers 0`: wakes finished a second | 92 (74 to 107) | 378 (364 to 393) | 136% | 900 (889 to 912) | 97% |
 
 Wakes are limited by the storage machines' one core, and their curve is uneven: counted from three units, ten reach only 71%.
+
+## What the figures of 0.4.0 replaced
+
+Here 3674eee is the release before 834c3bd. [The figures of 834c3bd](final-figures.md) has its commands and runs.
+
+### Wakes, before 0.4.0
+
+`load storm` woke 7,500 fully cold databases of 1 GiB in 15 s, beside 1,000 writers. These are measured for each machine: medians of three runs in turn, with the worst in brackets.
+
+| | baseline, one run | 3674eee | 834c3bd |
+| --- | --- | --- | --- |
+| a row by its key | 374 / 748 | 293 / 505 (506) | 294 / 504 (506) |
+| through an index | 474 / 965 | 333 / 523 (529) | 334 / 524 (535) |
+| a transaction | 671 / 1,167 | 341 / 525 (531) | 341 / 522 (534) |
+| requests and MB for each wake | 8.5, 1.2 | 8.3, 2.2 | 8.3, 2.2 |
+| CPU for each wake | 10.6 | 6.6 (7.8) | 7.6 (7.8) |
+| the writers' commits | 2.0 / 5.6 | 1.9 / 4.5 (7.5) | 2.3 / 6.4 (17.6) |
+| 20 wakes after a plain suspend | 4.4 / 6.3 | 4.1 / 5.1 (5.3) | 4.9 / 6.8 (7.1) |
+
+The goal is to be no worse than 3674eee. Cold waits, requests and bytes meet it. **CPU misses it, and the last two rows are slower too.**
+
+### Commits, before 0.4.0
+
+Measured for each machine by `load versus`, as medians of three runs in turn. PostgreSQL waits for one of two standbys, and ran within 834c3bd's runs.
+
+| on one database | baseline, one run | 3674eee | 834c3bd | PostgreSQL | goal |
+| --- | --- | --- | --- | --- | --- |
+| one client's update | 0.85 / 1.53 | 0.61 / 1.02 | 0.59 / 1.12 | 1.08 / 1.80 | |
+| 256 clients' updates a second | 15,700 | 31,600 | 40,300 | 24,500 | 1.4 times 3674eee: **missed**, at 1.28 |
+| 16 clients' five-statement orders a second | 6,200 | 7,600 | 11,000 | 6,900 | 1.15 times: met, at 1.45 |
+
+In one run of `load writers`, 1,000 databases took 90,500 commits a second, or 6,100 for each core-second. That **misses** the goal of 10,000, which d8b5796 met on another machine.
+At d8b5796, 20,000 databases that each commit once a second had a p99 of 4.1 (baseline 6.2), in three runs measured at full count.
+
+Transactions sent a statement at a time commit about 100 times a second by default, from 1 ms away. With `concurrent_transactions`, 16 clients on busy rows commit 707 and 64 commit 1,332, against 865 and 1,878 for PostgreSQL's `READ COMMITTED`, and no try fails (`load interactive --work shop`, 37abd616, medians of three noisy runs).
+On four shared cores, 16 clients of Drizzle reach 0.72 to 0.81 of PostgreSQL's rate, and those of SQLAlchemy 0.71 to 0.91. 64 plain clients with carts of several lines reach 0.68 to 0.82. The goal is 0.6, which both ORMs **missed** in some cases when they were last timed with 64 clients. [The journal](../decisions/commits/claims.md#beside-postgresql) has them all.
+
+### Changed rows, before 0.4.0
+
+These are runs of `load feed` at 1dcc17ee, in an `optimized` build. The whole cluster and the load shared four cores of a busy machine, so they vary widely. Ranges cover three runs, and [the journal](../decisions/clients/changed-rows.md#catching-up-and-waiting) has the others.
+
+| | measured | goal |
+| --- | --- | --- |
+| from a commit's answer to a waiting consumer | 8.4 to 8.7 / 10 to 16 | p99 of 20 |
+| commits a second with the feed on, against off, in nine rounds | 0.82 to 1.32 | 0.8 |
+| changes a second, 1,000 to a call: a snapshot | 73,000 to 124,000 | 50,000 |
+| commits of 1,000 rows, and one of 200,000 | 112,000 to 120,000, and 63,000 to 68,000 | 50,000 |
+| commits of one row, with the current reader | 42,000 to 55,000 | 50,000: **missed** in most passes |
+| the same from a cold, sleeping database, whose first call waits for about five trips to the store | 12,000 to 16,000 | 50,000: **missed** |
+| a gateway's KB for each of 2,000 waiting clients, in two runs, and in one on reused connections | 17 and 24.5, and 19 | 30 |
+| one connection's wait for 400,000 idle databases, in one run | no more CPU than without it, but the noise was 0.06 cores | 0.01 cores |
