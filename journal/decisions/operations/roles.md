@@ -70,3 +70,7 @@ But [no dialer used the role that it proved](../../bugs/nodes/bug-dialer-takes-a
 [What was tried from outside](../../measurements/roles-and-confinement-tested.md).
 
 A further reader checked the dialer's test of its peer's role. It covers new links, detours and links that move. A peer that holds the cluster's whole secret proves no role, and so passes until that secret is replaced.
+
+Handshakes came back a third time, for a count of 198,494, and a MB took 526 million. The runs with work lasted 60 to 90 ms longer than the one without, and so took in something that nodes do by a timer.
+Every run now lasts equally long, which gave 195,083 and 519 million. That also leaves the idle cluster's cost for that time out of the count, so the budget of a commit was lowered to 197,000.
+The MB's rows were drawn from a shared generator, so unrelated changes gave it other rows. With a seed of its own the counts are 193,354 and 516 million. The MB took 496 million before these changes, and we didn't find how much of the rise is real. Nobody else has checked this change.

@@ -17,14 +17,17 @@ use tidewell_kernel::Config;
 use tidewell_testkit::Api;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Run, defaults, simulate_on, start_lab};
 
 /// For the build that `cargo test` makes, on x86-64. Each is a few percent above its count.
-const COMMIT_INSTRUCTIONS_MAX: u64 = 198_000;
+const COMMIT_INSTRUCTIONS_MAX: u64 = 197_000;
 const MEGABYTE_INSTRUCTIONS_MAX: u64 = 520_000_000;
 
 const LINKS_OPEN_WITHIN: Duration = Duration::from_secs(15);
+/// Every run lasts this long after that, so that what nodes do by their timers cancels out.
+const WORK_TIME: Duration = Duration::from_secs(1);
 const CLIENTS: u64 = 50;
 const COMMITS_EACH: u64 = 100;
 const MEGABYTES: u64 = 4;
@@ -104,7 +107,8 @@ pub fn play(work: Work, dir: PathBuf) -> ! {
         let options = lab::Options { node_option, log_disk_limit_mb: 256, ..defaults() };
         let lab = start_lab(&dir.join("lab"), &options, false).await.expect("the cluster starts");
         // Nodes open some links only in their first seconds. A longer run would count those handshakes as its work.
-        tokio::time::sleep(LINKS_OPEN_WITHIN).await;
+        sleep(LINKS_OPEN_WITHIN).await;
+        let end = Instant::now() + WORK_TIME;
         let api = Api::new(&lab.session.client.gateways()[0], lab.session.client.token());
         let (accounts, events) = (api.create("accounts").await, api.create("events").await);
         accounts.run(ACCOUNTS).await;
@@ -120,6 +124,8 @@ pub fn play(work: Work, dir: PathBuf) -> ! {
         for name in ["accounts", "events"] {
             api.evict(name).await;
         }
+        assert!(Instant::now() < end, "the work has outlasted its time");
+        sleep_until(end).await;
         true
     })
 }
@@ -133,6 +139,8 @@ async fn update(api: &Api, commits: u64) {
 }
 
 async fn insert(api: &Api, rows: u64) {
+    // Other rows would cost a few percent more or less.
+    fastrand::seed(0);
     let word = |_| String::from_iter((0..fastrand::usize(2..9)).map(|_| fastrand::lowercase())) + " ";
     let words = Vec::from_iter((0..500).map(word));
     let prose = String::from_iter((0..50_000).map(|_| &*words[fastrand::usize(..words.len())]));
