@@ -28,6 +28,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Opening old clusters, and a node's helper, tested by someone else](old-clusters-and-helpers-tested.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
+- [Earlier testers' scripts, on 0.4.0](reproductions-on-0.4.0.md)
 - [Roles' credentials and confinement, tested from outside](roles-and-confinement-tested.md)
 - [Seals, slots, the disk cache and slow listings, tested on real processes](seals-and-slots-tested.md)
 - [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
