@@ -1,6 +1,7 @@
 # Nodes, drains and wakes
 
 - [A compute that lost full packets kept its work](bug-compute-that-loses-large-packets-keeps-its-work.md)
+- [A crashed compute could not say which database it had worked for](bug-crashed-compute-cannot-report.md)
 - [A dialer took any role for the node that it wanted](bug-dialer-takes-any-role.md)
 - [A drain failed long requests](bug-drain-fails-long-requests.md)
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)

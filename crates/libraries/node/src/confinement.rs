@@ -32,7 +32,7 @@ impl Limits {
 }
 
 /// The variable for the next program that this process becomes.
-pub(crate) fn bequest() -> Option<(&'static str, String)> {
+pub fn bequest() -> Option<(&'static str, String)> {
     IN_FORCE.get().map(|Limits { files, calls }| (INHERITED, format!("{} {files} {calls}", process::id())))
 }
 

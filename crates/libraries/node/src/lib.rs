@@ -44,7 +44,7 @@ mod witness;
 
 pub use args::NodeArgs;
 pub use catalog::{Catalog, Delivered};
-pub use confinement::confine;
+pub use confinement::{bequest, confine};
 pub use credentials::{Credentials, RoleCredentials, RotationStep, StoreAccess, StoreKeys, TokenSecret};
 pub use disk::{create_atomically, read_label, write_atomically, write_in_place};
 pub use errands::help;

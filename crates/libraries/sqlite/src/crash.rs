@@ -93,10 +93,11 @@ pub fn culprit() -> Option<(DatabaseId, Signal)> {
     Some((database.parse().ok()?, Signal::try_from(signal.parse::<c_int>().ok()?).ok()?))
 }
 
-/// From now on, a crash in work for a database starts the run that reports it.
-pub fn watch() -> nix::Result<()> {
+/// From now on, a crash in work for a database starts the run that reports it. That run also gets this variable.
+pub fn watch(bequest: Option<(&str, String)>) -> nix::Result<()> {
     let leak = |text: Vec<u8>| CString::new(text).expect("it was a C string").into_raw().cast_const();
     let variables = env::vars_os().map(|(name, value)| [name.into_vec(), value.into_vec()].join(&b'='));
+    let variables = variables.chain(bequest.map(|(name, value)| format!("{name}={value}").into_bytes()));
     let environment = [ptr::null()].into_iter().chain(variables.map(leak)).chain([ptr::null()]);
     SUCCESSOR.get_or_init(|| Successor {
         arguments: env::args_os().map(|argument| leak(argument.into_vec())).chain([ptr::null()]).collect(),

@@ -78,7 +78,7 @@ pub async fn run(
         tracing::error!(%database, signal = signal.as_str(), reported, "crashed in work for a database");
         anyhow::bail!("the compute crashed with {signal} in work for the database {database}");
     }
-    crash::watch()?;
+    crash::watch(tidewell_node::bequest())?;
     let host = Host::new(Context::new(node.clone(), options)?)?;
     node.serve(host.context.log.routes(routes(&Desk::new(host.clone()))))?;
     let reporter = host.clone();
