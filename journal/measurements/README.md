@@ -7,6 +7,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Changed rows, tried from outside](changed-rows-from-outside.md)
 - [Tests that an independent reader checked](checked-tests.md)
 - [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
+- [Checks of the whole system for 0.4.0](checks-of-0.4.0.md)
 - [Claims, tested from outside](claims-tested.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [What the fixes cost](cost-of-the-fixes.md)
