@@ -762,3 +762,66 @@ These are runs of `load feed` at 1dcc17ee, in an `optimized` build. The whole cl
 | the same from a cold, sleeping database, whose first call waits for about five trips to the store | 12,000 to 16,000 | 50,000: **missed** |
 | a gateway's KB for each of 2,000 waiting clients, in two runs, and in one on reused connections | 17 and 24.5, and 19 | 30 |
 | one connection's wait for 400,000 idle databases, in one run | no more CPU than without it, but the noise was 0.06 cores | 0.01 cores |
+
+### The first page, before 0.4.0
+
+A cold application sends 8 to 15 statements, one at a time. These are measured for each machine, with one page server, by [`cold-goals`](../../docs/benchmarks.md#every-goal-for-cold-reads). A first page's p99 is the slowest of 24 sessions, or of 12 at 8 GiB.
+
+| 1 GiB | 3674eee, [earlier runs](../decisions/wakes/resident-levels.md#on-a-quiet-machine) | 834c3bd, one run | goal |
+| --- | --- | --- | --- |
+| fully cold, a new user | 689 / 1,197 | 626 / 831 | p99 1,000 |
+| after an import | 1,165 / 1,942 | 827 / 1,179 | p99 1,000: **missed** |
+| the new user's later pages | 636 / 1,847 | 10 / 708 | 100 / 800 |
+| later visitors | 2,437 / 3,961 | 37 / 341 | 100 / 800 |
+| writes | 498 / 1,183 | 17 / 141 | 100 / 800 |
+| MB for the session, and after an import | 323, 347 | 306, 458 | 200: **missed** |
+| requests, likewise | 581, 502 | 206, 302 | 250: an import **misses** |
+| from the page server's disk, after a restart | 639 / 969 | 67 / 98 | 60 / 150: median **missed** |
+
+Runs differ. [Other seeds](../decisions/wakes/cold-sessions.md), on shared machines, reached 1,111 for a new user and 1,522 after an import.
+
+At 8 GiB, 0b05299 took 1,051 / 1,384 fully cold and 82 / 109 from disk, in one run each. The goals are 1,200 / 2,000 and 150 / 300.
+
+On a link of 200 MB/s, fully cold sessions at 8 GiB [read single pages](../decisions/wakes/slots-first.md#result) when whole groups would queue. In one run of 059da2dd on a busy machine, 48 new users' first pages took 2,892 / 3,758 ms, where 937884c9's took 4,016 / 9,069 on a quiet one.
+Their first answers had a p99 of 828 ms, against a goal of 900. After an import, the slowest of 24 first pages took 5,120 ms, and the slowest first answer **missed** with 984.
+
+In five compressed days with footholds, [86.3% of first pages](../decisions/wakes/choosing-a-foothold.md#result) came within 300 ms, at 15.5 MB a wake, against goals of 85% and 40 MB. Their p99 was 536 ms. Before footholds, a flatter skew [**missed** both](../decisions/wakes/first-pages-of-residents.md#later-runs), with 74% and 70 MB. Each is one run.
+
+### Hot writers, before 0.4.0
+
+Each sends 2 MB/s to a table of 8 GiB (`load hot --size-mb 8192`). One compute with `--cache-mb=1024` and one page server shared twelve cores and one disk with the other nodes. Each figure is one run, measured for each machine: those for four [at 24111d27](../decisions/commits/starting-hot-writers.md#result), and the others [at f722f09d or just after](../decisions/commits/ten-writers-on-one-disk.md#result). Only the ten ran for five minutes.
+
+| | measured | goal |
+| --- | --- | --- |
+| p99 from cold, for one and for four | 0.9 to 1.0 s, and 2.2 s. 937884c9 had 1.0 to 1.1, and 3.4 | no worse; 5 s |
+| four, p99 after a fail-over | 3.7 s | 5 s |
+| four, p99 after the first 15 s | 27 | 100 |
+| ten, after the first 30 s | all 20 MB/s, at 20 / 774. Their cold start's backlog lasted 34 s | all, at a p99 of 100: **missed** |
+| compute and page server, CPU ms a MB, for four and for ten | 189 and 209 | 230 |
+| ten: bytes read and uploaded for each byte, and PUTs a MB | 1.57, 2.49 and 0.41 | 2, 2.5 and 0.5 |
+| neighbours' p99 beside two and beside ten | 6.8 and 29, against 3.2 and 2.1 alone | twice: **missed** |
+
+One writer also holds its rate at 50 GiB, and so does one that updates and deletes. With their indexes in memory, rows took [135 ms a MB](../decisions/commits/ten-hot-writers.md#result) in all roles, and blobs 29.
+
+### Idle databases, before 0.4.0
+
+An idle database has its [foothold](../../docs/homes.md) on disk, so its wake is not fully cold. These are measured for each machine at d3045130, on databases of 8 GiB with 200 MB/s for the page server.
+Each figure is one run, and [the journal](../decisions/wakes/choosing-a-foothold.md#result) has the commands. The last three rows are from 74f75974, on new copies of 256 MiB.
+
+| | sessions | measured | goal |
+| --- | --- | --- | --- |
+| a new user's first page | 120 | 450 / 599 | 600 / 950 |
+| the same at 50 GiB | 12 | 487 / 567 | 600 / 950 |
+| after an import | 24 | 732 / 918 | 900 / 1,300 |
+| after its home's zone is lost, p99 | 12 | 2,359 | 2,500 |
+| a new user's later pages and writes, p99 | 120 | 647 and 923 | 1,100 |
+| MB for a session | 120 | 1.1 | 40 |
+| the share of the size on two homes' disks | | 6.8% | 7% |
+| a first row by its key and through an index, p99 | 400 | 284 and 298 | 350 |
+| a first transaction, p99 | 200 | 298 | 500 |
+| a join after a first row, p99, at 059da2dd | 100 | 476 | 700 |
+
+An application whose keys are all random **misses** the goal. A new user of [better-auth](../decisions/wakes/choosing-a-foothold.md#a-real-application-misses-the-goal) at 481 MiB waited 1,040 / 1,337 ms for 0.7 MB, in one run of 24. With an unlimited link, 937884c9 took 384 / 604 from fully cold, and fetched 111 MB.
+
+The rest of its cost was measured at full count, once, shortly before 6739793 and so without footholds, on a busy machine: `load idle --databases 400000 --woken 30000`.
+An idle database took no store requests, no measurable CPU and no log disk. It took 519 bytes of disk over three catalog members, and 760 bytes of memory, caches included. Among ten million, each took 978 bytes of the catalog's tables.

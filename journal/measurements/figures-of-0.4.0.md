@@ -71,3 +71,103 @@ load feed --seconds 1.5 --databases 2000 --reuse-connections
 | one commit of every row | 111,944; 267,944 |
 | the gateway's KB for each waiter | 24.2 |
 | CPU ms a second: idle, just after the 2,000 creations; more for a team's wait; more for all waiters | 108, of which the catalog had 71; 8; 55 |
+
+## Commits in the other order, at e70c6894
+
+This and all that follows ran on a second machine. Here the newer commit ran first, and last of all with `--unconfined` on its computes, gateways and log nodes, which was no faster. The command was `load versus --only tidewell --seconds 1 --cases update1,update256,order16`.
+
+| seed | sync | one client | 256 clients' updates a second | 16 clients' orders |
+| --- | --- | --- | --- | --- |
+| e70c6894, 14 | 0.162 | 0.541/0.882 | 42,324 | 11,757 |
+| 937884c9, 14 | 0.111 | 0.527/0.859 | 39,364 | 11,216 |
+| unconfined, 14 | 0.127 | 0.540/0.865 | 36,045 | 11,414 |
+| e70c6894, 15 | 0.142 | 0.539/0.900 | 38,649 | 11,805 |
+| 937884c9, 15 | 0.142 | 0.525/0.905 | 41,775 | 11,676 |
+| unconfined, 15 | 0.153 | 0.597/0.975 | 37,681 | 11,673 |
+| e70c6894, 16 | 0.157 | 0.576/0.946 | 38,238 | 11,024 |
+| 937884c9, 16 | 0.148 | 0.525/0.826 | 45,183 | 11,184 |
+| unconfined, 16 | 0.151 | 0.679/1.08 | 35,870 | 10,893 |
+
+A lone client's median is slower in all six pairs, by 3 to 12%.
+
+## Wakes, at e70c6894
+
+These are the jobs of `crates/apps/load/wake-goals NEW OLD FOLDER`, in eight lanes of four cores. They ran in two parts, of 860 and 440 s, so the two versions ran side by side and not in turn. No job that ended had a failure.
+A job that was still running at a part's end was stopped, and its log wasn't read. So `cold-1000` and the later seeds of `idle` gave nothing, and `lost-zone` never started. An `idle` job takes about 510 s, and a `cold` one up to 650.
+59a27ccf came later. It has a wake check its foothold's upper pages before its head settles, and that isn't in these figures.
+
+| sessions | count | first answer | first page | later page | write | requests, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| cold, new user, 937884c9 | 216 | 993/1,786/1,960 | 4,313/8,413/8,643 | 645/3,125/5,083 | 962/1,568/1,599 | 356, 191 |
+| the same, e70c6894 | 216 | 569/929/981 | 2,765/3,928/4,293 | 11.5/1,548/1,961 | 668/1,300/1,371 | 1,798, 122 |
+| cold, import, 937884c9 | 216 | 971/1,691/1,780 | 8,024/12,640/13,287 | 380/5,951/7,234 | 696/1,464/1,585 | 391, 216 and 399, 236 |
+| the same, e70c6894 | 216 | 540/896/1,312 | 3,060/4,796/4,989 | 230/2,429/2,767 | 489/1,062/1,125 | 1,878, 128 and 1,775, 146 |
+| `s3`: cold, new user, 937884c9 | 216 | 459/1,166/1,385 | 3,654/8,180/8,929 | 367/3,580/4,960 | 368/758/1,066 | 349, 171 |
+| the same, e70c6894 | 216 | 252/493/529 | 1,175/2,033/2,193 | 9.94/775/1,322 | 238/540/590 | 1,037, 106 |
+| `s3`: cold, import, 937884c9 | 72 | 538/1,025 | 7,209/12,042 | 212/6,410/7,922 | 219/648 | 387, 199 |
+| the same, e70c6894 | 72 | 220/942 | 1,457/2,010 | 114/1,014/1,051 | 175/408 | 1,100, 110 |
+| idle, new user | 216 | 19.3/52.7/94.5 | 464/699/792 | 7.21/601/1,502 | 507/991/1,052 | 466 to 510, 2.3 to 2.4 |
+| idle, import | 72 | 19.9/60.6 | 749/1,092 | 16.0/1,112/1,149 | 173/502 | 547 to 564, 2.2 to 3.6 |
+| `s3`: idle, new user | 72 | 20.3/98.5 | 210/380 | 8.43/236/259 | 148/442 | 289, 1.9 |
+| `s3`: idle, import | 24 | 17.6/30.7 | 330/427 | 10.0/581 | 51.4/141 | 312, 1.7 |
+| 1 GiB: idle, new user | 48 | 18.8/36.0 | 456/613 | 7.74/628/694 | 423/911 | 637, 2.7 |
+| 1 GiB: idle, import | 24 | 22.3/444 | 759/1,221 | 12.6/1,467 | 135/400 | 657, 15.6 |
+| 1 GiB: resident, 937884c9 | 48 | 15.4/57.7 | 90.9/456 | 12.1/143/201 | 15.3/327 | 7.3, 0.02 |
+| the same, e70c6894 | 48 | 17.2/39.9 | 55.2/133 | 6.86/42.1/45.1 | 15.4/47.6 | 23, 1.2 |
+
+The idle first pages' three seeds gave 453/654, 447/615 and 474/792, and after an import 736/1,092, 762/934 and 722/1,087. The cold imports' two seeds gave 3,338/4,989 and 2,974/4,735, beside 937884c9's 8,905/13,287 and 7,340/11,264.
+Each cold session's user was new, but earlier days had touched 40% of its pages. The residents shared the disk with other clusters, which may be why 937884c9's were slow.
+
+| rows, at 256 MiB | count of each | by key | by index | transaction | a join after a row | writers | CPU a wake | requests, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold, 937884c9 | 200 | 283/501 | 336/521 | 332/499 | | 1.78/5.73 | 9.17 | 8.53, 2.21 |
+| cold, e70c6894 | 200 | 306/511 | 342/527 | 348/510 | | 1.77/14.9 | 10.6 | 8.49, 2.20 |
+| `s3`: cold, 937884c9 | 200 | 86.8/255 | 103/223 | 114/267 | | 1.53/35.5 | 7.33 | 4.72, 1.24 |
+| `s3`: cold, e70c6894 | 200 | 88.8/230 | 110/247 | 111/237 | | 1.78/8.73 | 8.63 | 4.70, 1.23 |
+| idle, two seeds | 120 | 140/271 | 150/285 | 198/295 | 255/531 | 1.70/8.14 | 12.7 and 9.41 | 5.4, 0.84 |
+| `s3`: idle | 60 | 45.7/278 | 54.9/220 | 63.7/143 | 112/241 | 3.50/16.2 | 8.91 | 3.99, 0.46 |
+
+`capacity` on two cores held 258 wakes a second and missed at 281. 937884c9 held 331 and missed at 392. In these small storms a cold wake also took a sixth more CPU than 937884c9's, which speaks against the large storm's gain.
+
+## Hot writers, at e70c6894
+
+One cluster ran at a time, with the store's folder in memory. Each began as a copy of one that had imported the table. None had a failure, and none ended with the check from cold.
+
+```sh
+load --node-cores 0-11 --up "--computes 1 --page-servers 1 --node-option compute=--cache-mb=1024 --node-option page=--disk-cache-mb=20000 \
+    --node-option page=--cache-mb=1280 --node-option page=--ingest-mb=640" hot --size-mb 8192 --quick FLAGS
+# ten:  --databases 10 --warm-up 30 --seconds 300 --neighbours 100
+# four: --databases 4 --warm-up 20 --seconds 30 --neighbours 100 --fail-over 15
+# one:  --databases 1 --warm-up 15 --seconds 1
+```
+
+| | 937884c9, four | e70c6894, four | e70c6894, ten |
+| --- | --- | --- | --- |
+| first 15 s | 2,750/4,784/4,952 | 289/3,287/3,727 | 10,969/16,646/18,727 |
+| the rest of the warm-up | 3,379/5,972/6,087 | 14.5/27.5/33.9 | 19,759/25,919/26,591 |
+| then | 8,757/16,589/17,089 | 14.7/27.0/39.4 | 22.6/22,561/26,722 |
+| after a fail-over | 7,959/11,510/11,796, and 352 unsent | 92.4/3,551/4,053 | |
+| MB/s | 5.75 | 8.01 | 21.0, with the backlog |
+| neighbours: alone; beside | 1.97/2.97; 5.17/22.5 | 2.06/3.06; 3.09/7.56 | 1.66/2.56; 5.52/313/2,662 |
+| CPU ms a MB: all; compute; page server | 1,221; 317; 803 | 252; 148; 45 | 279; 151; 93 |
+| for each byte: read from the tier; from the store; uploaded | 183; 62; 2.22 | 1.14; 0; 2.08 | 2.89; 0.81; 2.49 |
+| PUTs a MB | 0.736 | 0.383 | 0.388 |
+| upload lag's p99, in each half | 6,066; 5,145 | 10,306; 9,683 | 14,008; 10,297 |
+| peak MB: compute; page server | 1,740; 2,480 | 1,787; 1,991 | 2,115; 3,232 |
+
+One writer's first 15 s, in turn, took 11.2/913, 12.2/1,060 and 10.7/1,254, against 937884c9's 16.3/1,195, 15.5/1,175 and 16.4/1,255.
+
+**The ten did far worse than in [their last run](../decisions/commits/ten-writers-on-one-disk.md#result),** and the cause isn't known. That run had another machine, four readers in place of eight, and an older split of the compute's memory.
+Here the fill was slow, and the page server was at its busiest meanwhile:
+
+| the 30 s up to | 30 | 60 | 90 | 120 | 150 | 180 to 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| MB/s of records that reach the page server | 8.2 | 15.0 | 19.1 | 21.4 | 19.0 | 16.6 to 16.8 |
+| thousands of pages fetched a second | 45.5 | 27.7 | 8.3 | 2.8 | 0.1 | 0 |
+| the page server's cores | 7.5 | 4.8 | 3.4 | 3.0 | 1.7 | 1.0 to 1.2 |
+| MB/s from the store | 401 | 94 | 2 | 3 | 4 | 1 |
+| thousands of the disk's reads a second | 21 | 73 | 95 | 96 | 64 | 62 to 65 |
+
+## Not taken
+
+A lost zone, a link of 1 GB/s, 50 GiB, the week, the capacity for idle wakes, a real application, `sync`, ten hot writers on 937884c9, and a check of hot writers' tables from cold.
