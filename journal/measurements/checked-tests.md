@@ -164,3 +164,5 @@ Someone who hadn't written these read them, and ran none.
 | `outlives_a_full_disk` wakes its databases before it fills the disk | As strict for what it asserts: a write must still fail for want of room, and the node must outlive that. It no longer has wakes meet a disk that has just filled. The writes still race the node's sampler, so its comment is truer than "always" |
 | `zones_do_not_bind_while…` reads before it writes after the heal | As strict. Both assertions are unchanged, and the write must still succeed. The promises allow a write to be left in doubt at a take-over |
 | `go-on` waits for the leader's word on each compute | Sound. It only delays an answer, and gives up no more nodes by itself. It narrows the window without closing it: after 4 s it still answers from an unsettled list, and it doesn't wait until a gone compute's rows have been reviewed. Either can give a 200 too soon, which loses nothing |
+
+Two later changes to the fault run's load were read by someone who hadn't written them. It takes the JavaScript driver's own network error for one, as it did `fetch`'s. And it no longer records 0.3.0's refusal to age a database as a suspend, since nothing was suspended. Neither changes what a promise requires.

@@ -80,3 +80,16 @@ At d32bbf74, three tests failed while builds and other tests shared the machine.
 - `readers_that_scan_or_sort_are_all_answered` got `SQLITE_NOMEM`, which has since been [explained](../bugs/0.3.0/bug-last-readers-of-a-crowd-run-out-of-memory.md).
 
 Neither fault run lost a commit or gave a wrong answer, and both passed at a load of about 50, the first on another seed. That too little CPU caused all three is inferred.
+
+## Under a load of 300 to 540
+
+At 92da1429, the whole check ran beside two long fault runs, the simulators and the reproductions. Seven tests failed by a time limit, and nothing was changed for them.
+
+| tests | how they failed |
+| --- | --- |
+| four of `aimed` | Only `Progress` broke: full reads or replicas' pulls didn't end in 120 s |
+| `a_hot_writer_builds_on_no_wrong_page…` | It was still reading and committing when its 1,200 s ran out |
+| `disks::gateway::failing` | A read got 503 while its database moved, under a hold of 3 s |
+| `writers_that_outrun_the_cpu…` | A writer got `SQLITE_BUSY` after 30 s, where it should have been refused sooner |
+
+By a sample of processes, all the test clusters together had about five cores. That this caused all seven is inferred. An eighth failure was [a real bug](../bugs/nodes/bug-crashed-compute-cannot-report.md).
