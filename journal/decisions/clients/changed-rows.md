@@ -144,3 +144,7 @@ The three changes that were kept were timed only together. Nearly all of their g
 ## A second reading
 
 The row feed's argument held, and its copies equalled the exports in [every trial](../../measurements/changed-rows-from-outside.md). Invariant 3 overlooked that a token with a prefix, or one that a team signs, reaches a *name*. The team's wait was silent in four cases. All are mended, as that file says. The bulletin's marks, and their hand-over to a pass, are sound, because the state is always at or ahead of the bulletin.
+
+## The cost while it is off
+
+With the feed built and off, a simulated commit took [193,951 instructions](../operations/roles.md), against [193,908](../commits/third-witness.md#the-budget-of-instructions) for 0.3.0. Other changes lie between those two counts, and no timing has isolated it.

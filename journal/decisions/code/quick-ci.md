@@ -32,6 +32,8 @@ Each ran on 32 cores, beside other work. The last two were in fresh clones.
 
 No test failed by chance in these three, though the load reached 168. The build takes twice its floor, since its last crates compile in series. That is the next thing to cut for the aim of ten minutes.
 
+With 2,942 tests, at b1ca9164, the tests alone take 567 s and keep every core busy. That whole run took 1,037 s, with its build beside other work. So the check **no longer meets its 15 minutes.** A profile of two scenes was flat, and showed nothing cheap to cut.
+
 ## What failed
 
 `npm ci` refuses the lock file of Turso's sync, whose builds for other platforms the registry didn't list. That set uses `npm install --no-save`, which follows the lock file too.
