@@ -1,4 +1,4 @@
-# Built from the Dockerfile, such as registry.example.com/tidewell:0.4.0. Required.
+# Built from the Dockerfile, such as registry.example.com/tidewell:0.5.0. Required.
 image: ""
 # Each role's pods read the Secret of this name plus a hyphen and the role. Its key credentials.json holds that role's
 # file from `tidewell credentials --roles`. Required.

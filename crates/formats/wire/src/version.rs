@@ -14,13 +14,15 @@ use crate::answer::Answer;
 pub struct Version(pub u16);
 
 impl Version {
-    /// That of the release before. An older cluster is raised to it as it opens, so nothing waits for it.
+    /// The oldest that a running cluster can upgrade from. An older cluster is raised to it as it opens, so nothing waits for it.
     pub const OLDEST: Self = Self::RELEASE_0_3;
     /// What release 0.3.0 adds. Only the replay of older commands still asks for it.
     pub const RELEASE_0_3: Self = Self(8);
     /// What release 0.4.0 adds to messages, commands and stored types. `docs/formats.md` lists it.
     pub const RELEASE_0_4: Self = Self(9);
-    pub const NEWEST: Self = Self(9);
+    /// What release 0.5.0 adds.
+    pub const RELEASE_0_5: Self = Self(10);
+    pub const NEWEST: Self = Self::RELEASE_0_5;
 }
 
 impl fmt::Display for Version {
