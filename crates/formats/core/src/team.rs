@@ -23,11 +23,21 @@ enum Kind {
 }
 
 impl TeamId {
-    /// Whatever has no team, all together.
+    /// The admin, and the cluster's own work.
     pub const NONE: Self = Self { kind: Kind::Team, name: [0; NAME_BYTES_MAX] };
 
-    pub fn of(team: Option<&str>) -> Self {
-        Self::new(Kind::Team, team.unwrap_or_default().as_bytes())
+    pub fn of(team: &str) -> Self {
+        Self::new(Kind::Team, team.as_bytes())
+    }
+
+    /// The tenant whose shares a database uses: its team, or else itself.
+    pub fn of_database(team: Option<&str>, database: DatabaseId) -> Self {
+        team.map_or_else(|| Self::alone(database), Self::of)
+    }
+
+    /// The line in which its wakes wait. A database has only one wake at a time, so those with no team can share a line.
+    pub fn line_of_wakes(self) -> Self {
+        if self.kind == Kind::Team { self } else { Self::NONE }
     }
 
     /// A database that counts as a team by itself.

@@ -9,7 +9,7 @@ mod usage;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{
     DatabaseId, DiskId, Generation, Handle, HeadRef, Incarnation, NodeName, PageSize, PinId, Position,
-    SegmentId, Term, Timestamp,
+    SegmentId, TeamId, Term, Timestamp,
 };
 
 use crate::allowance::{Allowance, Budget, Figures, Month};
@@ -165,6 +165,11 @@ impl Rewind {
 }
 
 impl Row {
+    /// Whose shares of a node it uses.
+    pub fn tenant(&self) -> TeamId {
+        TeamId::of_database(self.team.as_deref(), self.id)
+    }
+
     /// Whether each commit needs its page server's leave.
     pub fn may_lack_an_object(&self) -> bool {
         self.extras.lost_object.is_some() || !self.extras.suspects.is_empty()

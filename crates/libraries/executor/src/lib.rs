@@ -324,7 +324,7 @@ mod tests {
     #[tokio::test]
     async fn a_group_whose_tasks_all_get_stuck_leaves_threads_for_the_others() {
         let executor = Executor::start(16, Duration::ZERO).unwrap();
-        let [red, blue] = ["red", "blue"].map(|name| TeamId::of(Some(name)));
+        let [red, blue] = ["red", "blue"].map(TeamId::of);
         let (started, starts) = mpsc::channel();
         let stick = |_| {
             let ((release, released), started) = (mpsc::channel::<()>(), started.clone());

@@ -115,7 +115,7 @@ mod tests {
     #[test]
     fn groups_take_turns() {
         let mut queue = Queue::default();
-        let [a, b] = ["a", "b"].map(|name| TeamId::of(Some(name)));
+        let [a, b] = ["a", "b"].map(TeamId::of);
         let task = |group| {
             let manner = Manner { group, ..Manner::default() };
             async_task::Builder::new().metadata(manner).spawn(|_| async {}, |_| {}).0

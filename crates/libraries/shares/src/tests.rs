@@ -5,7 +5,7 @@ use futures::FutureExt;
 use super::*;
 
 fn team(shares: &Shares, name: &str) -> Share {
-    shares.of(TeamId::of(Some(name)))
+    shares.of(TeamId::of(name))
 }
 
 #[test]

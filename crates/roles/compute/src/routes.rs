@@ -48,7 +48,11 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(desk, |desk, Abandon(id)| async move { desk.abandoned.note(id) }))
         .call(on(desk, |desk, more| async move { desk.parts.more(more).await }))
         .call(on(host, |host, PingWakes(team)| async move {
-            host.context.wakes.executor().run_in_group(TeamId::of(team.as_deref()), async {}).await
+            host.context
+                .wakes
+                .executor()
+                .run_in_group(team.as_deref().map_or(TeamId::NONE, TeamId::of), async {})
+                .await
         }))
         .call(on(host, |host, name| async move { host.find_awake(name).await }))
         .call(on(host, |host, Inspect(target)| inspection::inspect(host, target)))

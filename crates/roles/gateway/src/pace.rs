@@ -141,7 +141,7 @@ impl Pace {
 
     /// Runs a call's first work with the catalog, in its team's turn.
     pub async fn run<T>(&self, grant: &Grant, cost: usize, work: impl Future<Output = T>) -> Result<T> {
-        let team = TeamId::of(grant.owner());
+        let team = grant.tenant();
         let permit = async {
             let _front = self.fronts.of(team).take(1).await;
             let parts = PARTS as f64 * self.lately_took().div_duration_f64(SLOW);
@@ -169,13 +169,12 @@ impl Pace {
     pub async fn read<T: Send + 'static>(
         &self,
         patience: Duration,
-        team: Option<&str>,
+        tenant: TeamId,
         rows_max: usize,
         read: impl Future<Output = Result<(usize, T)>> + Send + 'static,
     ) -> Result<(T, Turn)> {
         let weigh = self.weigher();
-        let mut turn =
-            Turn::take(patience, self.rows.of(TeamId::of(team)).take(weigh(cost_of_rows(rows_max)))).await?;
+        let mut turn = Turn::take(patience, self.rows.of(tenant).take(weigh(cost_of_rows(rows_max)))).await?;
         // The catalog serves it even if its client hangs up, so the turn must outlast that.
         let reading = tokio::spawn(async move {
             let (rows, found) = read.await?;

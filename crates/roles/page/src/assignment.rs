@@ -141,8 +141,7 @@ async fn load(
 ) -> tidewell_layer_format::Result<Loaded> {
     let open = async |class| {
         let (row, _loading) = (database.row(), server.metrics.begin_load());
-        let store =
-            server.store_for(row.team.as_deref()).in_class(class).relying(database.verdict.reliance());
+        let store = server.store_for(row.tenant()).in_class(class).relying(database.verdict.reliance());
         let room = async |bytes| server.memory.reserve(&database.share, bytes).await;
         Timeline::open_in_turn(&store, database.id, row.page_size, row.head.as_ref(), room)
             .await

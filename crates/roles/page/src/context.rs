@@ -85,8 +85,8 @@ impl Context {
         }))
     }
 
-    pub fn store_for(&self, team: Option<&str>) -> Store {
-        self.store.for_tenant(TeamId::of(team))
+    pub fn store_for(&self, tenant: TeamId) -> Store {
+        self.store.for_tenant(tenant)
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tidewell_core::{PageNo, Position, TeamId};
+use tidewell_core::{PageNo, Position};
 use tidewell_layer_format::Result;
 use tidewell_layer_reader::{Siblings, View};
 use tidewell_net::Replies;
@@ -53,7 +53,7 @@ pub async fn serve(
 
 impl Fill {
     async fn send_all(self: Arc<Self>, view: View) -> Result<()> {
-        let team = TeamId::of(self.database.row().team.as_deref());
+        let team = self.database.row().tenant();
         let groups = view.siblings(&Vec::from_iter(self.positions.keys().copied())).await?;
         let send = |group| self.server.fillers.run_in_group(team, self.clone().send(view.clone(), group));
         stream::iter(groups).map(send).buffer_unordered(GROUPS_AT_ONCE).try_collect().await

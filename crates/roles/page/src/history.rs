@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_core::{HeadRef, Loans, Position, Timestamp};
+use tidewell_core::{HeadRef, Loans, Position, TeamId, Timestamp};
 use tidewell_layer_format::{Point, Retention};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::{Depth, Upload};
@@ -27,7 +27,7 @@ pub async fn find_time(server: Arc<Server>, request: FindTime) -> Result<Option<
 
 /// A cache can outlast the store's copy of a template by days, so the store is asked for it beside the write.
 pub async fn branch(server: Arc<Server>, request: Branch) -> Result<(HeadRef, Loans), PageError> {
-    let store = server.store_for(request.team.as_deref());
+    let store = server.store_for(TeamId::of_database(request.team.as_deref(), request.database));
     let head = Head::open(&store, request.database, &request.head).await.map_err(page_error)?;
     let _uploading = server.node.catalog.uploading(request.child);
     let (made, is_stored) = tokio::join!(

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, Timestamp};
+use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, TeamId, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
 use tidewell_wire::page::{EndWake, Trail};
@@ -27,13 +27,8 @@ const FEW_PAGES_BYTES_MAX: u32 = 256 << 10;
 const WARM_WAKES_A_LESSON: u64 = 16;
 
 /// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch.
-pub fn warm_up(
-    server: &Server,
-    (database, size): (DatabaseId, PageSize),
-    team: Option<&str>,
-    head: &HeadRef,
-) {
-    let store = server.store_for(team);
+pub fn warm_up(server: &Server, (database, size): (DatabaseId, PageSize), tenant: TeamId, head: &HeadRef) {
+    let store = server.store_for(tenant);
     if server.residents.has_first_pages(database) {
         return store.recall_pages(database, head);
     }
@@ -60,9 +55,9 @@ pub fn warm_up(
 /// Fetches beside the head whatever a database's habit justifies before its first request is known.
 pub fn prepare(server: &Server, row: &Row, head: &HeadRef) {
     if head.habit().is_eager() {
-        warm_up(server, (row.id, row.page_size), row.team.as_deref(), head);
+        warm_up(server, (row.id, row.page_size), row.tenant(), head);
     } else if head.hot_pages().is_some_and(|object| object.length <= FEW_PAGES_BYTES_MAX) {
-        server.store_for(row.team.as_deref()).recall_pages(row.id, head);
+        server.store_for(row.tenant()).recall_pages(row.id, head);
     }
 }
 
@@ -70,7 +65,7 @@ pub async fn follow_trail(server: Arc<Server>, Trail { database, statements }: T
     let database = server.attached(database)?;
     let (is_session, row) = (note(&database, &statements).await?, database.row());
     let head = row.head.as_ref().filter(|head| is_session || head.habit() != Habit::Light)?;
-    warm_up(&server, (row.id, row.page_size), row.team.as_deref(), head);
+    warm_up(&server, (row.id, row.page_size), row.tenant(), head);
     Some(())
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewell_core::{PageNo, Position, ReadClass, TeamId};
+use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_layer_reader::{GroupRoom, View};
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
@@ -61,7 +61,7 @@ async fn serve(
         return crate::fills::serve(server, &database, request, replies).await;
     }
     // A cold writer's misses would take every core, and hold up both wakes and the fill that ends them. So would a flood.
-    let (is_ahead, team) = (!request.class.blocks_a_statement(), TeamId::of(database.row().team.as_deref()));
+    let (is_ahead, team) = (!request.class.blocks_a_statement(), database.row().tenant());
     if is_ahead && database.is_being_filled()
         || request.class != ReadClass::LockHolder && server.store.is_flooding(team)
     {

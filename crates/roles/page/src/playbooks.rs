@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewell_core::PLAYBOOK_BYTES_MAX;
+use tidewell_core::{PLAYBOOK_BYTES_MAX, TeamId};
 use tidewell_wire::page::{Learned, ReadPlaybook};
 
 use crate::server::Server;
 
 /// It is empty if the hot set has none, or can't be read.
 pub async fn read(server: Arc<Server>, ReadPlaybook { database, team, head }: ReadPlaybook) -> Bytes {
-    server.store_for(team.as_deref()).playbook(database, &head).await.unwrap_or_default()
+    let store = server.store_for(TeamId::of_database(team.as_deref(), database));
+    store.playbook(database, &head).await.unwrap_or_default()
 }
 
 /// It is stored with the next lesson, and is no reason for one.

@@ -12,7 +12,9 @@ use crate::lessons;
 use crate::server::Server;
 
 pub async fn room(server: Arc<Server>, RoomForWakes(teams): RoomForWakes) -> WakeRoom {
-    let (all, by_team) = server.store.room_for_wakes(teams.iter().map(|team| TeamId::of(team.as_deref())));
+    let (all, by_team) = server
+        .store
+        .room_for_wakes(teams.iter().map(|team| team.as_deref().map_or(TeamId::NONE, TeamId::of)));
     WakeRoom { all, by_team }
 }
 
@@ -21,7 +23,7 @@ pub async fn prepare(server: Arc<Server>, Prepare { row, wants_answer }: Prepare
     let began = Instant::now();
     if let Some(head) = &row.head {
         lessons::prepare(&server, &row, head);
-        Head::open(&server.store_for(row.team.as_deref()), row.id, head).await.ok();
+        Head::open(&server.store_for(row.tenant()), row.id, head).await.ok();
     }
     if wants_answer && began.elapsed() < Prepare::ANSWER_WITHIN {
         replies.send(&());
@@ -29,10 +31,11 @@ pub async fn prepare(server: Arc<Server>, Prepare { row, wants_answer }: Prepare
 }
 
 pub fn follow(server: &Server, Clues { database, team, head, clues, page_size, is_preamble }: Clues) {
+    let tenant = TeamId::of_database(team.as_deref(), database);
     if is_preamble && head.habit() != Habit::Light {
-        lessons::warm_up(server, (database, page_size), team.as_deref(), &head);
+        lessons::warm_up(server, (database, page_size), tenant, &head);
     }
-    let store = server.store_for(team.as_deref());
+    let store = server.store_for(tenant);
     if let Some(fetches) = Head::follow(&store, database, head, &clues) {
         tokio::spawn(fetches);
     }

@@ -5,7 +5,7 @@ use super::*;
 use crate::Gate;
 
 fn tenant() -> Arc<Tenant> {
-    Tenant::new(Gate::start(1), TeamId::of(None))
+    Tenant::new(Gate::start(1), TeamId::NONE)
 }
 
 fn pass(tenant: &Arc<Tenant>, standing: Standing) -> Pass {

@@ -21,7 +21,7 @@ type Outcome = (usize, u32, Option<u32>);
 fn run(length: u32, arrivals: impl Fn(u32) -> Vec<(usize, u32)>) -> Vec<Outcome> {
     let (start, mut schedule) = (Instant::now(), Schedule::<Job>::new(1));
     let (mut running, mut outcomes) = (VecDeque::<Job>::new(), Vec::new());
-    let id = |team: usize| TeamId::of(Some(&team.to_string()));
+    let id = |team: usize| TeamId::of(&team.to_string());
     for ms in 0.. {
         let now = Moment { wall: start + ms * MS, work: ms * MS };
         for (team, cost) in if ms < length { arrivals(ms) } else { Vec::new() } {
@@ -124,7 +124,7 @@ fn all_is_normal_soon_after_a_spike() {
 fn a_stuck_holder_loses_its_seat() {
     let (now, mut schedule) = (Moment { wall: Instant::now(), work: Duration::ZERO }, Schedule::new(1));
     for ticket in 0..5 {
-        let member = schedule.join(now, TeamId::of(None));
+        let member = schedule.join(now, TeamId::NONE);
         schedule.queue(member, false, ticket);
     }
     assert_eq!(Vec::from_iter(std::iter::from_fn(|| schedule.seat_next(now.wall))), [0, 1, 2, 3]);
@@ -134,7 +134,7 @@ fn a_stuck_holder_loses_its_seat() {
 
 #[test]
 fn writers_in_line_are_a_backlog_only_on_a_full_compute() {
-    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::NONE, Schedule::<()>::new(1));
     let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
     let members = Vec::from_iter((0..5).map(|_| schedule.join(at(0), team)));
     (0..299).for_each(|_| schedule.add_follower(team));
@@ -147,7 +147,7 @@ fn writers_in_line_are_a_backlog_only_on_a_full_compute() {
 
 #[test]
 fn a_flood_is_refused_though_none_of_it_has_finished_and_some_is_cancelled() {
-    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::NONE, Schedule::<()>::new(1));
     let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
     let members = Vec::from_iter((0..400).map(|_| schedule.join(at(0), team)));
     assert_eq!([200, 1200].map(|ms| schedule.judge(at(ms), team, true)), [Verdict::Admit, Verdict::Try]);
@@ -159,7 +159,7 @@ fn a_flood_is_refused_though_none_of_it_has_finished_and_some_is_cancelled() {
 fn measured_waits_refuse_a_team_whose_queue_no_pace_shows() {
     for (is_short, refusal) in [(true, Verdict::Refuse), (false, Verdict::Try)] {
         let (wall, mut schedule) = (Instant::now(), Schedule::<()>::new(1));
-        let [busy, quiet] = ["busy", "quiet"].map(|name| TeamId::of(Some(name)));
+        let [busy, quiet] = ["busy", "quiet"].map(TeamId::of);
         let at = |ms| Moment { wall: wall + ms * MS, work: ms * MS };
         let mut entries = Vec::from_iter((0..1000).map(|_| schedule.waits.enter(busy)));
         let mut report = |ms| {
@@ -175,7 +175,7 @@ fn measured_waits_refuse_a_team_whose_queue_no_pace_shows() {
 
 #[test]
 fn one_long_wait_refuses_nobody() {
-    let (wall, team, mut schedule) = (Instant::now(), TeamId::of(None), Schedule::<()>::new(1));
+    let (wall, team, mut schedule) = (Instant::now(), TeamId::NONE, Schedule::<()>::new(1));
     let mut entries = Vec::from_iter((0..1000).map(|_| schedule.waits.enter(team)));
     schedule.waits.note(wall, &mut entries[0], 9000 * MS, true);
     for ms in (0..3000).step_by(100) {

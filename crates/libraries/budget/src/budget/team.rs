@@ -49,7 +49,7 @@ impl Teams {
     /// A database that has no team is one by itself.
     pub fn get(&self, team: Option<&str>) -> Team {
         let [memory, spill, stacks, heavy_seats] = [&MEMORY, &self.spill, &STACKS, &self.heavy_seats]
-            .map(|shares: &Shares| if team.is_some() { shares.of(TeamId::of(team)) } else { shares.apart() });
+            .map(|shares: &Shares| team.map_or_else(|| shares.apart(), |team| shares.of(TeamId::of(team))));
         Team { memory, spill, stacks, heavy_seats }
     }
 }

@@ -299,7 +299,11 @@ fn reads_within(line: client::Line, time: Duration) -> u64 {
 
 /// What a tenant, or a new one, may still add to a queue of this size. Turns are even, so it can count on an even share,
 /// and on what smaller ones leave of theirs.
-fn room_in(size: u64, backlogs: &BTreeMap<TeamId, u64>) -> impl Fn(Option<TeamId>) -> u64 {
+fn room_in(size: u64, by_tenant: &BTreeMap<TeamId, u64>) -> impl Fn(Option<TeamId>) -> u64 {
+    let mut backlogs = BTreeMap::<_, u64>::new();
+    for (tenant, backlog) in by_tenant {
+        *backlogs.entry(tenant.line_of_wakes()).or_default() += backlog;
+    }
     let mut sorted: Vec<_> = backlogs.values().copied().collect();
     sorted.sort_unstable();
     let (mut left, mut sharers) = (size, sorted.len() as u64 + 1);

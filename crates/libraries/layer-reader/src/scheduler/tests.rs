@@ -14,7 +14,7 @@ fn scheduler(window_bytes: u64) -> Arc<Scheduler> {
 }
 
 fn team(number: u32) -> TeamId {
-    TeamId::of(Some(&number.to_string()))
+    TeamId::of(&number.to_string())
 }
 
 fn request(tenant: u32, class: ReadClass, database: u128, bytes: u64) -> Request {

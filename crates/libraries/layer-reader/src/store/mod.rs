@@ -589,7 +589,7 @@ mod tests {
     async fn only_a_floods_own_transfers_leave_the_runtimes_threads() {
         let (store, threads) = (Store::in_memory(), Executor::start_giving_way(1).unwrap());
         store.run_floods_on(threads.clone());
-        let [noisy, quiet] = ["noisy", "quiet"].map(|name| store.for_tenant(TeamId::of(Some(name))));
+        let [noisy, quiet] = ["noisy", "quiet"].map(|name| store.for_tenant(TeamId::of(name)));
         let runs_apart = async |store: Store| {
             let key = Key { database: DatabaseId(1), object: ObjectId::new(Generation(0)), offset: 0 };
             let ((sender, place), threads) = (tokio::sync::oneshot::channel(), threads.clone());

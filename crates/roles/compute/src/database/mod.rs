@@ -85,13 +85,13 @@ impl Database {
         let position = pages.versions().tip().position;
         let row = pages.claim.row();
         let team = row.team.as_deref();
-        let group = team.is_some().then(|| TeamId::of(team));
+        let group = team.map(TeamId::of);
         Arc::new(Self {
             commons: commons.clone(),
             side,
             pages,
             group,
-            tenant: Tenant::new(commons.gate.clone(), group.unwrap_or_else(|| TeamId::alone(row.id))),
+            tenant: Tenant::new(commons.gate.clone(), row.tenant()),
             engine: tidewell_streams::Database::sharing(commons.spares.clone(), team, storage),
             streams: Streams::new(commons.streams.clone(), group, position),
             team: KnownTeam::default(),

@@ -72,7 +72,7 @@ impl Host {
     }
 
     pub(super) fn share_of(&self, placement: &Placement) -> Option<Share> {
-        placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(Some(team))))
+        placement.row.team.as_deref().map(|team| self.places.of(TeamId::of(team)))
     }
 
     /// The last places are kept for teams that have few.

@@ -41,7 +41,7 @@ async fn wait_for_room(desk: &Desk, sql: &Sql, parts: usize) -> Result<Paid, Com
     let baton = look(sql, baton_of).and_then(|baton| desk.batons.read(&baton));
     let holding =
         baton.and_then(|baton| host.awake(target.database).find_map(|it| it.streams.holding(baton.stream)));
-    let placed = || Some(TeamId::of(Some(target.placement.as_ref()?.row.team.as_ref()?)));
+    let placed = || Some(target.placement.as_ref()?.row.tenant());
     let team = host.group(target).or_else(placed).unwrap_or(TeamId::alone(target.database));
     host.context.bulk.pay(holding, team, parts).await
 }

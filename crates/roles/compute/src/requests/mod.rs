@@ -54,7 +54,8 @@ pub async fn sql(desk: Arc<Desk>, mut arrival: Arrival, call: Box<SqlOnce>, gate
     // Opening a database takes as long as thirty commits, so it has threads of its own, and no commit queues behind it.
     // Teams take turns there too, since one's first requests may be hundreds of long queries.
     let team = sql.target.placement.as_ref().and_then(|placement| placement.row.team.as_deref());
-    let (wakes, group) = (host.context.wakes.executor().clone(), TeamId::of(team));
+    let (wakes, group) =
+        (host.context.wakes.executor().clone(), TeamId::of_database(team, sql.target.database));
     Box::pin(wakes.run_in_group(group, answer(desk, arrival, call, gateway))).await
 }
 

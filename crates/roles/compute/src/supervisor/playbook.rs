@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{Habit, TeamId};
+use tidewell_core::Habit;
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::page::{Learned, ReadPlaybook};
 use tokio::time::sleep;
@@ -30,7 +30,7 @@ pub async fn follow(database: &Database) -> Infallible {
 
 /// Guesses run on the threads for wakes, so no commit queues behind one.
 async fn guess(database: &Database) -> Infallible {
-    let (id, team) = (database.claim().database(), database.group.unwrap_or(TeamId::NONE));
+    let (id, team) = (database.claim().database(), database.claim().row().tenant());
     loop {
         database.engine.follower().has_guesses().await;
         let engine = database.engine.clone();

@@ -3,7 +3,7 @@
 //! A page server stores a branch's first head. It reads a template's head once for all of its branches, and keeps each
 //! new head for the branch's first wake. So a branch waits for one write to the store, and then for the catalog's backup.
 
-use tidewell_core::{DatabaseId, HeadRef, Loans, NodeName, Position, TeamId, Timestamp};
+use tidewell_core::{DatabaseId, HeadRef, Loans, NodeName, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_wire::catalog::{Command, PlaceBranch};
 use tidewell_wire::page::Branch;
@@ -17,7 +17,7 @@ use crate::gateway::Gateway;
 
 impl Gateway {
     pub(super) async fn branch(&self, grant: &Grant, mut parent: Row, point: Point, row: Row) -> Result<Row> {
-        let turn = self.turn(self.transfers.branches.of(TeamId::of(grant.team())), "branches").await?;
+        let turn = self.turn(self.transfers.branches.of(grant.tenant()), "branches").await?;
         let mut row = Row { page_size: parent.page_size, ..row };
         let guard = grant.guard().on(&parent);
         let (intended, position, page_server) = loop {

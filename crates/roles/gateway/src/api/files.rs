@@ -10,7 +10,6 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tidewell_core::TeamId;
 use tidewell_shares::{Permit, Share};
 use tidewell_sqlite_file::MAGIC;
 use tidewell_transfer as transfer;
@@ -150,7 +149,7 @@ impl Gateway {
             let (store, spool_dir, row) = (&pinned.store, &gateway.transfers.spool_dir, &pinned.row);
             let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
             let export = gateway.read_stored(row, export).await?;
-            let team = TeamId::of(row.team.as_deref());
+            let team = row.tenant();
             let disk = gateway.room_for_spool(team, export.size_bytes)?;
             drop(turn);
             let room = (disk, gateway.room_for_chunks(team, EXPORT_BUFFER_BYTES).await?);
@@ -206,13 +205,11 @@ impl Gateway {
 
     /// An application's token must not be able to take the turns at exports.
     pub(crate) async fn push_turn(&self, row: &Row) -> Result<Permit> {
-        self.turn(self.transfers.pushes.of(TeamId::of(row.team.as_deref())), "large pushes").await
+        self.turn(self.transfers.pushes.of(row.tenant()), "large pushes").await
     }
 
     async fn transfer_turn(&self, row: &Row) -> Result<Permit> {
-        let (files, team) = (&self.transfers.files, row.team.as_deref());
-        let share = if team.is_some() { files.of(TeamId::of(team)) } else { files.exempt() };
-        self.turn(share, "imports and exports").await
+        self.turn(self.transfers.files.of(row.tenant()), "imports and exports").await
     }
 
     /// Waits for the right to run one costly call. `kind` is what a refusal calls them.

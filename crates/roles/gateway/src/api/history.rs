@@ -73,7 +73,7 @@ impl Gateway {
     pub(super) async fn history_turn(&self, grant: &Grant) -> Result<Option<Permit>> {
         match grant.team() {
             None => Ok(None),
-            team => {
+            Some(team) => {
                 self.turn(self.transfers.history.of(TeamId::of(team)), "calls on history").await.map(Some)
             }
         }

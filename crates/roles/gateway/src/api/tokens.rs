@@ -152,7 +152,7 @@ impl Gateway {
             let shares = &self.revocations;
             let _turn = self
                 .turn(
-                    caller.team().map_or_else(|| shares.exempt(), |team| shares.of(TeamId::of(Some(team)))),
+                    caller.team().map_or_else(|| shares.exempt(), |team| shares.of(TeamId::of(team))),
                     "revocations",
                 )
                 .await?;

@@ -91,7 +91,7 @@ impl Budget {
 impl Payer {
     /// For a management call. The admin's have one share.
     pub fn of(grant: &Grant) -> Self {
-        Self(Some(TeamId::of(grant.owner())))
+        Self(Some(grant.tenant()))
     }
 }
 
@@ -145,12 +145,8 @@ impl AsRef<[u8]> for Charged {
 impl Bodies {
     /// The token's team pays. A database that has none, or that the admin asks for, has a share of its own.
     pub fn payer(&self, to: Destination) -> Payer {
-        let team = to.grant.owner();
-        Payer(Some(if team.is_some() {
-            TeamId::of(team)
-        } else {
-            TeamId::alone_named(tidewell_wire::names::without_host_mark(to.name))
-        }))
+        let by_name = || TeamId::alone_named(tidewell_wire::names::without_host_mark(to.name));
+        Payer(Some(if *to.grant == Grant::Admin { by_name() } else { to.grant.tenant() }))
     }
 
     /// Pays for something large.

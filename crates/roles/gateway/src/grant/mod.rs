@@ -5,7 +5,7 @@ mod names;
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::format::FormatError;
-use tidewell_core::{DatabaseId, Format, Timestamp};
+use tidewell_core::{DatabaseId, Format, TeamId, Timestamp};
 use tidewell_hrana::code::{AUTH_JWT_EXPIRED, AUTH_JWT_INVALID};
 use tidewell_wire::guard::{Guard, TeamToken};
 use tidewell_wire::keyring::{Access, Reach, Revocations, Terms};
@@ -299,9 +299,18 @@ impl Grant {
         if let Self::Team { name, .. } = self { Some(name) } else { None }
     }
 
-    /// The team whose shares of the gateway it uses.
+    /// Its own team, or its database's.
     pub fn owner(&self) -> Option<&str> {
         if let Self::Database { owner, .. } = self { owner.as_deref() } else { self.team() }
+    }
+
+    /// Whose shares of the gateway its calls use.
+    pub fn tenant(&self) -> TeamId {
+        match self {
+            Self::Admin => TeamId::NONE,
+            Self::Team { name, .. } => TeamId::of(name),
+            Self::Database { owner, id, .. } => TeamId::of_database(owner.as_deref(), *id),
+        }
     }
 
     /// The team that a call is about. Only the admin may name one other than its own.

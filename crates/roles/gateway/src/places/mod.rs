@@ -119,17 +119,10 @@ impl Places {
     }
 }
 
-pub(crate) fn tenant_of(grant: &Grant) -> TeamId {
-    match (grant.owner(), grant) {
-        (None, Grant::Database { id, .. }) => TeamId::alone(*id),
-        (team, _) => TeamId::of(team),
-    }
-}
-
 impl Place {
     /// Counts the connection as the grant's, if its tenant's share allows.
     pub(crate) fn claim(&self, grant: &Grant) -> Result<()> {
-        let (places, tenant) = (&*self.places, tenant_of(grant));
+        let (places, tenant) = (&*self.places, grant.tenant());
         let mut claim = self.claim.lock();
         if let Some((_, latest)) = claim.as_mut().filter(|(permit, _)| permit.team() == Some(&tenant)) {
             latest.clone_from(grant);

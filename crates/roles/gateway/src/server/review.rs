@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::auth::Grant;
 use crate::failure::Result;
 use crate::gateway::Gateway;
-use crate::places::{Place, tenant_of};
+use crate::places::Place;
 
 const WAIT_MAX: Duration = Duration::from_millis(800);
 const CHECKS_AT_ONCE: usize = 16;
@@ -37,7 +37,7 @@ impl Gateway {
         if claim().is_ok() {
             return Ok(());
         }
-        let _ = Box::pin(timeout(WAIT_MAX, self.review(place, tenant_of(grant)).cancelled_owned())).await;
+        let _ = Box::pin(timeout(WAIT_MAX, self.review(place, grant.tenant()).cancelled_owned())).await;
         claim()
     }
 

@@ -77,14 +77,16 @@ async fn keep_copying(residents: &Residents, task: usize) -> ! {
             let is_put_off = UNASKED.contains(&task) && state.wakes.is_storm();
             let due = gaps.iter().filter(|id| !is_put_off && state.may_begin(**id, task));
             let due: Vec<_> = due.map(|id| (*id, &state.ranking.databases[id], &state.copies[id])).collect();
-            served_at =
-                due.iter().filter_map(|(_, it, _)| Some((it.team(), *served_at.get(&it.team())?))).collect();
+            served_at = due
+                .iter()
+                .filter_map(|(id, it, _)| Some((it.tenant(*id), *served_at.get(&it.tenant(*id))?)))
+                .collect();
             // Somebody waits for a warmed one. Cores go next, and then the one that is soonest done for its wakes.
-            let first = due.into_iter().min_by_key(|(_, it, copy)| {
+            let first = due.into_iter().min_by_key(|(id, it, copy)| {
                 let bytes_a_wake = (copy.lacking_bytes as f64 / it.wakes.max(1.0)) as u64;
-                (served_at.get(&it.team()).copied(), it.warmed_at.is_none(), copy.has_core, bytes_a_wake)
+                (served_at.get(&it.tenant(*id)).copied(), it.warmed_at.is_none(), copy.has_core, bytes_a_wake)
             });
-            let first = first.map(|(id, standing, _)| (id, standing.team()));
+            let first = first.map(|(id, standing, _)| (id, standing.tenant(id)));
             first.map(|(id, team)| (id, team, state.take_in_hand(id, task)))
         };
         match next {
@@ -228,7 +230,7 @@ fn wants_survey(residents: &Residents, row: &Row, task: usize) -> bool {
 
 pub(super) async fn survey(residents: &Residents, row: &Row) -> anyhow::Result<Holdings> {
     let Some(head) = &row.head else { return Ok(Holdings::default()) };
-    let store = residents.context.store_for(row.team.as_deref()).for_copying(SURVEY_CACHE_BYTES);
+    let store = residents.context.store_for(row.tenant()).for_copying(SURVEY_CACHE_BYTES);
     let missing = residents.state.lock().copies.get(&row.id).map(|it| it.missing_hints.clone());
     Ok(Holdings::of(&Head::open(&store, row.id, head).await?, &missing.unwrap_or_default()).await?)
 }
@@ -271,7 +273,7 @@ pub(super) async fn reckon(residents: &Residents, row: &Row, holdings: &Holdings
 
 /// Copies the core, or else some of the rest. The next visit sees what is left.
 async fn help(residents: &Residents, row: &Row, holdings: &Holdings, room: u64) -> anyhow::Result<()> {
-    let (id, store) = (row.id, residents.context.store_for(row.team.as_deref()));
+    let (id, store) = (row.id, residents.context.store_for(row.tenant()));
     let core = room.min(holdings.core_bytes());
     // A resident's outlines are made after its groups have come, mostly from the disk.
     let is_resident = residents.state.lock().ranking.databases.get(&id).is_some_and(|it| it.is_resident());

@@ -80,8 +80,8 @@ impl Standing {
         Self { team, evicted_at, counted, wakes: 0.0, sizes: None, warmed_at: None, levels: 0, foothold }
     }
 
-    pub fn team(&self) -> TeamId {
-        TeamId::of(self.team.as_deref())
+    pub fn tenant(&self, id: DatabaseId) -> TeamId {
+        TeamId::of_database(self.team.as_deref(), id)
     }
 
     /// Rows may come twice, or out of order. Wakes count from the first session on, which a row shows only after its wake.
@@ -293,7 +293,7 @@ impl Ranking {
         warmed.sort_by_key(|(_, it)| Reverse(it.warmed_at));
         let mut taken = BTreeMap::<_, u64>::new();
         let turn = |(&id, it): (&DatabaseId, &Standing)| {
-            let (taken, levels) = (taken.entry(it.team()).or_default(), grants.of(&id)..LEVELS);
+            let (taken, levels) = (taken.entry(it.tenant(id)).or_default(), grants.of(&id)..LEVELS);
             let bytes =
                 it.beyond_foothold(LEVELS, self.shrinkage) - it.beyond_foothold(levels.start, self.shrinkage);
             (it.sizes.is_some() && *taken + bytes <= team_room).then_some(())?;

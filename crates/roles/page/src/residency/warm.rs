@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewell_core::{TeamId, Timestamp};
+use tidewell_core::Timestamp;
 use tidewell_wire::homes::{ReadResidency, Residency, Warm, WarmError};
 use tidewell_wire::page::PageError;
 
@@ -26,7 +26,7 @@ pub async fn warm(residents: Arc<Residents>, Warm(id): Warm) -> Result<(), WarmE
         row.map(|row| row.filter(|row| !row.deleted))
     };
     let row = read_row().await?.ok_or(PageError::NotHere)?;
-    let team = TeamId::of(row.team.as_deref());
+    let team = row.tenant();
     if let Some(wait) = residents.state.lock().warmings.wait(&team) {
         return Err(WarmError::TooMuch { retry_after_ms: wait.as_millis() as u32 + 1 });
     }

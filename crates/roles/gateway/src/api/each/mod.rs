@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::{Stream, TryStreamExt, stream};
+use tidewell_core::TeamId;
 use tidewell_hrana::code;
 use tidewell_wire::catalog::List;
 use tidewell_wire::keyring::Reach;
@@ -88,8 +89,9 @@ impl Gateway {
             async move {
                 let Some(after) = after else { return Ok::<_, Failure>(None) };
                 let Selection { team, group, prefix } = selection.clone();
+                let tenant = team.as_deref().map_or(TeamId::NONE, TeamId::of);
                 let list = List { team, group, prefix, after, limit: PAGE_LENGTH_MAX };
-                let (rows, _) = gateway.read_many_within(patience, list.team.as_deref(), &list).await?;
+                let (rows, _) = gateway.read_many_within(patience, tenant, &list).await?;
                 let last = rows.get(PAGE_LENGTH_MAX as usize - 1);
                 let next = last.map(|row| {
                     Some(if selection.team.is_some() { row.own_name() } else { &row.name }.into())

@@ -143,7 +143,7 @@ pub async fn query_each(
         ));
     }
     let selection = gateway.select(&grant, [team, group, prefix]).await?;
-    let share = gateway.queries_on_each.of(tidewell_core::TeamId::of(grant.team()));
+    let share = gateway.queries_on_each.of(grant.tenant());
     let turn = gateway.turn(share, "queries on each database").await?;
     let asked = Arc::new(Asked { grant, selection: selection.clone(), sql, crowded: Mutex::new(()) });
     let rows = gateway.clone().selected(selection, None, UNTIL_SERVED).fuse().boxed();

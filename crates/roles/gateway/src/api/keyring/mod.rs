@@ -91,8 +91,10 @@ impl Gateway {
             let found = read_keyring(&node, &name).await?;
             Ok((found.as_ref().map_or(0, |(_, ring)| ring.keys.len() / KEYS_A_ROW), found))
         };
-        let (found, _) =
-            self.pace.read(WAIT_MAX, Some(team), Kind::Token.count_max() / KEYS_A_ROW, read).await?;
+        let (found, _) = self
+            .pace
+            .read(WAIT_MAX, tidewell_core::TeamId::of(team), Kind::Token.count_max() / KEYS_A_ROW, read)
+            .await?;
         found.ok_or_else(|| Failure::not_found(format_args!("there is no team named {team:?}")))
     }
 

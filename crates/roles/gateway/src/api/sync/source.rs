@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_core::{NodeName, PageNo, PastCommit, Position, TeamId, Timestamp};
+use tidewell_core::{NodeName, PageNo, PastCommit, Position, Timestamp};
 use tidewell_layer_reader::{Head, Store, changed_pages, past_commits};
 use tidewell_transfer::{Keeper, LocalCopy, ReadPages, Tables};
 use tidewell_wire::Call;
@@ -65,7 +65,7 @@ impl Gateway {
 
     fn store_of(&self, row: &Row) -> Arc<Shared<Key, Store>> {
         let Stores { shared, lingering } = &self.transfers.caches;
-        let new = || self.transfers.store_for_pulls().for_tenant(TeamId::of(row.team.as_deref()));
+        let new = || self.transfers.store_for_pulls().for_tenant(row.tenant());
         let (store, is_new) = shared.join((row.id, row.extras.evicted_at), new);
         if is_new && let Ok(turn) = lingering.clone().try_acquire_owned() {
             let held = (store.clone(), turn);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use roaring::RoaringBitmap;
-use tidewell_core::{DatabaseId, PageNo, PageSize, Position, TeamId};
+use tidewell_core::{DatabaseId, PageNo, PageSize, Position};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, blocking};
 use tidewell_layer_writer::{Spool, to_spool};
@@ -205,11 +205,11 @@ impl From<OwnFrames> for Bytes {
 
 impl Copier {
     pub(super) async fn turn_to_read(&self, row: &Row) -> Result<Permit> {
-        self.turn(self.copies.updates.reads.of(TeamId::of(row.team.as_deref())), "pulls").await
+        self.turn(self.copies.updates.reads.of(row.tenant()), "pulls").await
     }
 
     async fn room_among(&self, shares: &Shares, row: &Row, pages: usize) -> Result<Permit> {
-        let room = timeout(self.hold_time(), shares.of(TeamId::of(row.team.as_deref())).take(pages)).await;
+        let room = timeout(self.hold_time(), shares.of(row.tenant()).take(pages)).await;
         room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))
     }
 
@@ -231,8 +231,7 @@ impl Copier {
     }
 
     async fn make(&self, row: &Row, wanted: &Wanted, readable: Position) -> Result<Contents> {
-        let (Updates { spools, held_pages, .. }, team) =
-            (&self.copies.updates, TeamId::of(row.team.as_deref()));
+        let (Updates { spools, held_pages, .. }, team) = (&self.copies.updates, row.tenant());
         let (layout, position, selection) = (wanted.layout, wanted.to, selection(&wanted.only)?);
         let turn = self.turn_to_read(row).await?;
         let source = self.source(row).await?;
@@ -420,7 +419,7 @@ impl Puller<'_> {
             }
             Images::Spooled(spool, encoder) => {
                 let bytes = (CHUNKS_AHEAD + 1) * CHUNK_PAGES * PAGE_BYTES;
-                let room = self.gateway.room_for_chunks(TeamId::of(row.team.as_deref()), bytes).await?;
+                let room = self.gateway.room_for_chunks(row.tenant(), bytes).await?;
                 let parts = (spool.clone(), encoder.clone());
                 let read = move |pages: Vec<PageNo>| {
                     let ((spool, encoder), _room) = (parts.clone(), &room);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tidewell_core::{DatabaseId, PageNo, PageSize, PastCommit, Position, TeamId, Timestamp};
+use tidewell_core::{DatabaseId, PageNo, PageSize, PastCommit, Position, Timestamp};
 use tidewell_feed::{Definitions, Error, Messages, Place, Rows, Shape, Transactions, Wanted};
 use tidewell_layer_reader::Store;
 use tidewell_shares::{Permit, Shares};
@@ -120,11 +120,6 @@ impl From<Error> for Failure {
     }
 }
 
-/// A database that has no team has a share of its own.
-fn tenant_of(row: &Row) -> TeamId {
-    row.team.as_deref().map_or_else(|| TeamId::alone(row.id), |team| TeamId::of(Some(team)))
-}
-
 struct Held {
     json: Vec<u8>,
     _room: Permit,
@@ -162,11 +157,11 @@ impl Copier {
         let Feeds { definitions, reads, leftovers, .. } = &self.copies.feeds;
         let cache = self.cache_for_changes(row).await?;
         let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
-        let turn = self.turn(reads.of(tenant_of(row)), "reads of changed rows").await?;
+        let turn = self.turn(reads.of(row.tenant()), "reads of changed rows").await?;
         let past =
             Past { gateway: self, row, source: self.source_with(row, store).await?, room: Mutex::default() };
         let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
-        let mut left = leftovers.take(row, tenant_of(row), from.as_ref());
+        let mut left = leftovers.take(row, row.tenant(), from.as_ref());
         let (content, place) = if asked.is_for_shapes {
             let mut rows = Rows::new(asked.limit as usize, Place::snapshot(from.as_ref(), to));
             let place =
@@ -217,7 +212,7 @@ impl Copier {
     ) -> Result<Messages<Bytes>> {
         let costly_turn =
             if shape.is_costly(&rows.0) { Some(self.turn_for_costly_filter(row).await?) } else { None };
-        let turn = self.turn(self.copies.feeds.filters.of(tenant_of(row)), "filters of shapes").await?;
+        let turn = self.turn(self.copies.feeds.filters.of(row.tenant()), "filters of shapes").await?;
         let room = match rows.0.bytes {
             ..=USUAL_ANSWER_BYTES_MAX => None,
             bytes => Some(self.room_for_changes(row, bytes * COPIES_OF_A_ROW / 2).await?),
@@ -237,9 +232,9 @@ impl Copier {
 
     async fn turn_for_costly_filter(&self, row: &Row) -> Result<[Permit; 2]> {
         let Feeds { costly_filters, costly_calls, .. } = &self.copies.feeds;
-        let place = costly_calls.of(tenant_of(row)).try_take(1);
+        let place = costly_calls.of(row.tenant()).try_take(1);
         let place = place.map_err(|_| Failure::overloaded("too many costly filters are waiting", 5000))?;
-        Ok([place, self.turn(costly_filters.of(tenant_of(row)), "costly filters").await?])
+        Ok([place, self.turn(costly_filters.of(row.tenant()), "costly filters").await?])
     }
 
     /// Absent if the database has a page server, or is small.
@@ -253,14 +248,11 @@ impl Copier {
         let Feeds { caches, cache_bytes, .. } = &self.copies.feeds;
         let (cache, _) = caches.join((row.id, row.extras.evicted_at), OnceCell::new);
         let make = || async {
-            let room = timeout(self.hold_time(), cache_bytes.of(tenant_of(row)).take(bytes as usize)).await;
+            let room = timeout(self.hold_time(), cache_bytes.of(row.tenant()).take(bytes as usize)).await;
             let room = room.map_err(|_| {
                 Failure::overloaded("too many sleeping databases' changes are being read", 5000)
             })?;
-            Ok::<_, Failure>((
-                self.transfers.store_with_cache_of(bytes).for_tenant(TeamId::of(row.team.as_deref())),
-                room,
-            ))
+            Ok::<_, Failure>((self.transfers.store_with_cache_of(bytes).for_tenant(row.tenant()), room))
         };
         cache.get_or_try_init(make).await?;
         Ok(Some(cache))
@@ -272,7 +264,7 @@ impl Copier {
 
     /// What is too large for a team's share takes all of it.
     async fn room_in(&self, shares: &Shares, row: &Row, bytes: usize) -> Result<Permit> {
-        let share = shares.of(tenant_of(row));
+        let share = shares.of(row.tenant());
         let room = timeout(self.hold_time(), share.take(bytes.min(HELD_BYTES_MAX / TEAMS_SERVED_MIN))).await;
         room.map_err(|_| {
             Failure::overloaded("too many answers with changed rows are being read slowly", 5000)
