@@ -48,6 +48,8 @@ unsafe extern "C" {
 
     pub fn tidewell_erase_cells(db: *mut sqlite3);
 
+    pub fn tidewell_spare_namesakes(db: *mut sqlite3);
+
     pub fn tidewell_spare_page_one(db: *mut sqlite3);
 
     pub fn tidewell_run_actions(db: *mut sqlite3, runs: c_int);

@@ -79,6 +79,7 @@ impl Handle {
             sys::sqlite3_limit(db, sys::SQLITE_LIMIT_WORKER_THREADS, 0);
             sys::sqlite3_progress_handler(db, PROGRESS_INTERVAL, Some(progress), own);
             crate::patches::tidewell_spare_page_one(db);
+            crate::patches::tidewell_spare_namesakes(db);
             crate::patches::tidewell_erase_cells(db);
             crate::patches::tidewell_hide_samples(db);
             crate::patches::tidewell_keep_rowids(db);
