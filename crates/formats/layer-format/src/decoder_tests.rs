@@ -88,7 +88,7 @@ proptest! {
         prop_assert!(snapshot.table.rows().eq(groups.iter().map(row)));
         prop_assert!(groups.iter().all(|&group| snapshot.table.has(GroupKey(group))));
         prop_assert!(pages.iter().all(|&page| snapshot.carried(page).is_some()));
-        let mut pieces: Vec<_> = snapshot.pieces().cloned().collect();
+        let mut pieces: Vec<_> = crate::Whole::new(&snapshot).unwrap().pieces().cloned().collect();
         let at = damage.0[0].0.index(pieces.len());
         pieces[at] = damaged(pieces[at].to_vec(), &damage).into();
         if let Ok(snapshot) = Manifest::decode(pieces.pop().unwrap()) {

@@ -44,7 +44,7 @@ pub use heat::{BANDS, Heat, Tree};
 pub use hot::{BlockId, Clipping, HotPage, HotPart, Playbook};
 pub use large::LargeManifest;
 pub use ledger::{Ledger, Retention, Volume};
-pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet};
+pub use manifest::{Crown, Manifest, Outline, Pack, WakeSet, Whole};
 pub use names::{ObjectId, ROOT, database_of, prefix, upload_pin, upload_prefix, uploaded_under, written_by};
 pub use object::{Extent, SEAL_BYTES, in_object, word};
 pub use outline::{BlockMap, PackOutline};

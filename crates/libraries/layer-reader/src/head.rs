@@ -16,7 +16,9 @@ use tidewell_layer_format::{
 use crate::head_bytes::HeadBytes;
 use crate::store::pieces::load_piece;
 use crate::store::transfers::Transfer;
-use crate::{CacheKey, Cached, Key, Reader, Snapshot, Span, Store, StoredChunk, View, blocking};
+use crate::{
+    CacheKey, Cached, Key, Reader, Snapshot, Span, Store, StoredChunk, View, WholeSnapshot, blocking,
+};
 
 /// Records up to this size are indexed without leaving the task.
 const INLINE_DECODE_BYTES: u64 = 256 << 10;
@@ -42,6 +44,10 @@ impl Shelf {
         let reader = self.lazy_reader(snapshot).await?;
         Box::pin(reader.load_parts()).await?;
         Ok(reader)
+    }
+
+    pub async fn snapshot(&self, snapshot: Option<Extent>) -> Result<WholeSnapshot> {
+        Box::pin(self.lazy_reader(snapshot).await?.load_parts()).await
     }
 
     /// A reader of pages, which loads a large manifest's parts as it needs them.
@@ -218,9 +224,9 @@ impl Head {
 
     /// The blocks, sheets and records of its epoch.
     pub async fn pieces(&self) -> Result<Vec<Extent>> {
-        let snapshot = self.shelf.reader(self.root.epoch.snapshot).await?.snapshot;
-        let blocks = snapshot.table.rows().map(|row| snapshot.layer(row).extent);
-        Ok(blocks.chain(snapshot.sheet_extents().into_values()).chain(self.root.epoch.extents()).collect())
+        let snapshot = self.shelf.snapshot(self.root.epoch.snapshot).await?;
+        let sheets = snapshot.sheet_extents().into_values();
+        Ok(snapshot.blocks().chain(sheets).chain(self.root.epoch.extents()).collect())
     }
 
     pub fn is_settled(&self) -> bool {

@@ -57,7 +57,7 @@ impl Target {
         // The view may outlast the head that has its manifest.
         let whole = async {
             let view = view?;
-            Box::pin(view.reader.load_parts()).await.map(|()| view)
+            Box::pin(view.reader.load_parts()).await.map(|_| view)
         };
         match whole.await {
             Err(error) if !error.is_damage() => Err(error),

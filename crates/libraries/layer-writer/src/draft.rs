@@ -11,7 +11,9 @@ use tidewell_core::{
 use tidewell_layer_format::{
     Epoch, Extent, Ledger, Manifest, ObjectId, Point, Pointer, Result, Retention, Root,
 };
-use tidewell_layer_reader::{CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk};
+use tidewell_layer_reader::{
+    CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk, WholeSnapshot,
+};
 
 use crate::expiry::Expiring;
 use crate::lesson::{Lesson, relearn};
@@ -31,7 +33,7 @@ pub(crate) struct Draft {
     id: ObjectId,
     body: Vec<u8>,
     epoch: Epoch,
-    snapshot: Arc<Snapshot>,
+    snapshot: WholeSnapshot,
     ledger: Ledger,
     floor: Position,
     closed_an_epoch: bool,
@@ -53,7 +55,7 @@ impl Draft {
             id: ObjectId::new(generation),
             body: Vec::new(),
             epoch: Epoch { start, ..Epoch::default() },
-            snapshot: Arc::new(Manifest::empty(shelf.page_size).into()),
+            snapshot: Snapshot::made(Manifest::empty(shelf.page_size)),
             ledger: Ledger::default(),
             floor,
             closed_an_epoch: false,
@@ -71,14 +73,14 @@ impl Draft {
     /// The successor of a recorded head, whose garbage has been deleted up to `deleted_through`.
     pub async fn after(head: &Head, generation: Generation, deleted_through: Timestamp) -> Result<Self> {
         let epoch = head.root.epoch.clone();
-        let (ledger, reader) = tokio::try_join!(head.ledger(), head.shelf.reader(epoch.snapshot))?;
+        let (ledger, snapshot) = tokio::try_join!(head.ledger(), head.shelf.snapshot(epoch.snapshot))?;
         let mut ledger = Ledger::clone(&ledger);
         ledger.forget_deleted(deleted_through);
         ledger.own(head.root.id, head.object_bytes());
         let blank = Self::first(head.shelf.clone(), generation, epoch.start, head.reference.floor);
         let Root { signposts, images_surveyed, .. } = *head.root;
         let hot_set = head.reference.hot_set.as_deref().cloned();
-        let (snapshot, term) = (reader.snapshot, head.root.term_of(head.shelf.database));
+        let term = head.root.term_of(head.shelf.database);
         Ok(Self { epoch, snapshot, ledger, signposts, images_surveyed, hot_set, term, ..blank })
     }
 
@@ -103,7 +105,7 @@ impl Draft {
     pub async fn learn(&mut self, lesson: Option<Arc<Lesson>>) -> Result<()> {
         let Shelf { store, database, .. } = &self.shelf;
         let reader =
-            Reader { store: store.background(), database: *database, snapshot: self.snapshot.clone() };
+            Reader { store: store.background(), database: *database, snapshot: Arc::clone(&self.snapshot) };
         let made_for = (self.epoch.start.position, self.id.generation);
         let (hot_set, object) = Box::pin(relearn(&reader, made_for, self.hot_set.as_ref(), lesson)).await?;
         self.hot_set = hot_set;
@@ -119,7 +121,7 @@ impl Draft {
     }
 
     /// Stores the epoch's snapshot in this head: the same pages at the same position, perhaps with another wake set.
-    pub fn restate(&mut self, snapshot: Arc<Snapshot>) {
+    pub fn restate(&mut self, snapshot: WholeSnapshot) {
         snapshot.own_packs().for_each(|pack| self.ledger.own(pack.id, pack.length));
         self.epoch.snapshot = snapshot.pieces().fold(None, |_, piece| Some(self.inline(piece)));
         self.snapshot = snapshot;
@@ -159,7 +161,7 @@ impl Draft {
     ///
     /// Chunks that ran past the checkpoint belong to both. A branch made there from an earlier head uses the old
     /// snapshot, so its pin must hold the old epoch too.
-    pub fn begin_epoch(&mut self, start: Point, snapshot: Arc<Snapshot>) {
+    pub fn begin_epoch(&mut self, start: Point, snapshot: WholeSnapshot) {
         let log: Vec<_> =
             self.epoch.log.iter().filter(|(end, _)| end.position > start.position).copied().collect();
         let until = log.last().map_or(start, |&(end, _)| end);
@@ -265,7 +267,9 @@ impl Draft {
         let cache = store.cache();
         cache.insert(Key { database, object: self.id, offset: 0 }, root);
         cache.insert(ledger_extent.cache_key(database), Arc::new(self.ledger));
-        self.epoch.snapshot.inspect(|extent| cache.insert(extent.cache_key(database), self.snapshot));
+        self.epoch
+            .snapshot
+            .inspect(|extent| cache.insert(extent.cache_key(database), self.snapshot.into_inner()));
         for (extent, chunk) in self.inline_chunks {
             cache.insert(extent.cache_key(database), Arc::new(StoredChunk(chunk)));
         }

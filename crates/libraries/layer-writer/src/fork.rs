@@ -15,7 +15,7 @@ use tidewell_layer_format::{
     Block, Chunk, Entry, Epoch, Error, Extent, Ledger, ObjectId, Outline, Point, Pointer, Result, Retention,
     in_object, signposts,
 };
-use tidewell_layer_reader::{Head, Object, Reader, Shelf, Span, Store, View};
+use tidewell_layer_reader::{Head, Object, Reader, Shelf, Snapshot, Span, Store, View};
 
 use crate::checkpoint::{Changes, Checkpoint};
 use crate::draft::{Draft, is_whole_object};
@@ -61,7 +61,7 @@ impl Import {
             roots: Some(roots),
             interiors: Arc::default(),
         };
-        let reader = Reader { snapshot: Arc::new(checkpoint.run().await?), ..base };
+        let reader = Reader { snapshot: checkpoint.run().await?.into_inner(), ..base };
         Ok(Self(Trees { reader, source: Source::Import(spool) }))
     }
 
@@ -71,7 +71,7 @@ impl Import {
     }
 
     pub async fn finish(self, signposts: Option<Signposts>) -> Result<HeadRef> {
-        let Reader { store, database, snapshot } = self.0.reader;
+        let (snapshot, Reader { store, database, .. }) = (self.0.reader.load_parts().await?, self.0.reader);
         let Outline { page_size, page_count, images, .. } = snapshot.outline;
         let start = Point { position: Position(0), timestamp: Timestamp::now(), page_count };
         let shelf = Shelf { store: store.clone(), database, page_size };
@@ -164,13 +164,14 @@ async fn view_beyond_epoch(head: &Head, epoch: &Epoch, position: Position) -> Re
 
 /// Makes `target` a copy of the snapshot that a view rests on, with all that differs as one large transaction in its log.
 async fn copy_view(view: View, target: DatabaseId) -> Result<HeadRef> {
-    let ((Reader { store, database, snapshot }, pages), end) = (view.differences().await?, view.point);
+    let ((reader, pages), end) = (view.differences().await?, view.point);
+    let (snapshot, Reader { store, database, .. }) = (reader.load_parts().await?, reader);
     copy_objects(&store, database, packs_of(&snapshot.outline), target).await?;
     let Outline { page_size, page_count, .. } = snapshot.outline;
     let shelf = Shelf { store, database: target, page_size };
     let start = Point { position: end.position.previous(), page_count, ..end };
     let mut draft = Draft::first(shelf, GENERATION, start, end.position);
-    draft.restate(Arc::new(snapshot.reowned(|_| None).into()));
+    draft.restate(Snapshot::made(snapshot.reowned(|_| None)));
     let (pages, mut ranges) = (Vec::from_iter(pages), Vec::new());
     for pages in pages.chunks(BLOCK_BYTES / page_size.bytes()) {
         let images = view.read_all(pages.to_vec()).await?.into_iter().map(Entry::image);
@@ -296,15 +297,15 @@ async fn fork(
         store.copy(&extent.key(*database), &extent.key(child)).await
     };
     let copies = stream::iter(copied).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>();
-    let (reader, chunks, ()) =
-        tokio::try_join!(head.shelf.reader(epoch.snapshot), head.shelf.chunks(&read), copies)?;
+    let (snapshot, chunks, ()) =
+        tokio::try_join!(head.shelf.snapshot(epoch.snapshot), head.shelf.chunks(&read), copies)?;
     let mut chunks = chunks.into_iter();
 
     let shelf = Shelf { database: child, ..head.shelf.clone() };
     let mut draft = Draft::first(shelf, GENERATION, epoch.start, position);
-    let (snapshot, mut loans) = (reader.snapshot.reowned(&owner), Loans::new());
+    let (snapshot, mut loans) = (snapshot.reowned(&owner), Loans::new());
     crate::loans::add(&mut loans, &snapshot, signposts.map(|it| Signposts { owner: owner(it.owner), ..it }));
-    draft.restate(Arc::new(snapshot.into()));
+    draft.restate(Snapshot::made(snapshot));
     let surveyed = if signposts == head.root.signposts { head.root.images_surveyed } else { 0 };
     draft.signpost(signposts.map(|it| Signposts { owner: owner(it.owner), ..it }), surveyed);
     draft.hot_set = hot_set.map(|hot_set| hot_set.reowned(&owner));

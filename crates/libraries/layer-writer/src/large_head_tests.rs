@@ -55,7 +55,7 @@ async fn stored() -> (Store, HeadRef) {
     let start = Point { page_count: GROUPS * 128, ..Point::default() };
     let shelf = Shelf { store: store.clone(), database: ID, page_size: SIZE };
     let mut draft = Draft::first(shelf, Generation(0), start, Position(0));
-    draft.restate(Arc::new(manifest.into()));
+    draft.restate(tidewell_layer_reader::Snapshot::made(manifest));
     let keep_all = Retention { now: Timestamp(0), history_ms: 0, grace_ms: 0, hold: None, pins: None };
     let head = draft.finish(&keep_all).await.unwrap().reference;
     assert!(head.object.length > 2 << 20);

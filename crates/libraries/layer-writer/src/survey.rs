@@ -85,7 +85,7 @@ pub async fn with_signposts(
     retention: &Retention,
 ) -> Result<Head> {
     let mut draft = Draft::after(head, generation, Timestamp(0)).await?;
-    draft.restate(head.shelf.reader(head.root.epoch.snapshot).await?.snapshot);
+    draft.restate(head.shelf.snapshot(head.root.epoch.snapshot).await?);
     draft.gather_log().await?;
     draft.signpost(signposts, images_written);
     draft.finish(retention).await

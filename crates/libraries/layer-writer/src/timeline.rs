@@ -27,8 +27,10 @@ use parking_lot::Mutex;
 use tidewell_core::{
     Body, DatabaseId, HeadRef, PageSize, PinId, Position, ReadClass, Record, Term, Timestamp,
 };
-use tidewell_layer_format::{Block, Error, Extent, LogPart, Point, Records, Result};
-use tidewell_layer_reader::{CacheKey, Head, Shelf, Snapshot, Span, Store, StoredCommits, Target, View};
+use tidewell_layer_format::{Block, Error, Extent, LogPart, Point, Records, Result, Whole};
+use tidewell_layer_reader::{
+    CacheKey, Head, Shelf, Snapshot, Span, Store, StoredCommits, Target, View, WholeSnapshot,
+};
 
 use self::strays::Strays;
 pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
@@ -80,7 +82,7 @@ struct State {
     closed: VecDeque<Span>,
     open: Arc<Records>,
     /// The checkpoint of the first closed span.
-    ready: Option<Arc<Snapshot>>,
+    ready: Option<WholeSnapshot>,
     /// What the last checkpoint left for the next, as of this position, and the memory reserved for it.
     interiors: Option<(Position, Images, Box<dyn Send>)>,
     unuploaded: VecDeque<Unuploaded>,
@@ -343,10 +345,8 @@ impl Timeline {
         let (old, bytes) = self.adopt(head);
         let old = old.as_ref().and_then(snapshot_of);
         if let Some((old, new)) = old.zip(new).filter(|(old, new)| old != new) {
-            if let Some((old, new)) =
-                store.cache().get::<Snapshot>(old).zip(store.cache().get::<Snapshot>(new))
-                && old.missing_parts().chain(new.missing_parts()).next().is_none()
-            {
+            let cached = |key| store.cache().get::<Snapshot>(key).and_then(Whole::new);
+            if let Some((old, new)) = cached(old).zip(cached(new)) {
                 for key in old.superseded_by(&new).map(|extent| extent.cache_key(*database)) {
                     store.cache().remove::<Block>(key);
                 }

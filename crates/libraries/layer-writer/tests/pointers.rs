@@ -241,3 +241,37 @@ async fn branches_and_copies_start_from_a_restore_that_has_no_checkpoint() {
         }
     }
 }
+
+#[tokio::test]
+async fn so_do_they_from_an_upload_that_was_put_back_though_their_manifest_has_parts() {
+    let options = StoreOptions { manifest_bytes_max: 1, ..StoreOptions::default() };
+    let store = Store::new(Arc::new(InMemory::new()), options);
+    let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
+    let (rng, pages) = (StdRng::seed_from_u64(1), Vec::new());
+    let mut story = Story { store: store.clone(), timeline, rng, pages, shape: None };
+    let images = (1..=PAGES).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    story.write(images).await;
+    assert!(story.checkpoint().await);
+
+    let mut writer = LargeWriter::new(&store, DATABASE, PinId(1), SIZE);
+    story.pages[0] = story.noise(SIZE.bytes()).into();
+    writer.push(PageNo(1), story.pages[0].clone()).await.unwrap();
+    story.commit(Body::Stored { manifest: writer.finish().await.unwrap(), pin: PinId(1) }).await;
+    let lost = store.list(&format!("db/{DATABASE}/large/")).await.unwrap().remove(0);
+    let sound = store.get(&lost).await.unwrap();
+    store.delete(vec![lost.clone()]).await.unwrap();
+    story.commit(Body::Restore { target: Position(1), pin: PinId(2) }).await;
+    story.timeline.log_pointer(Generation(1)).await.unwrap();
+    assert!(story.upload(Depth::Log).await);
+    store.put(&lost, sound).await.unwrap();
+
+    let reference = story.timeline.head().unwrap().reference;
+    let cold = async || Head::open(&store.with_own_cache(), DATABASE, &reference).await.unwrap();
+    let (twig, copy, position) = (DatabaseId(7), DatabaseId(8), Position(2));
+    let branched = branch(&cold().await, position, twig).await.unwrap().0;
+    for (child, head) in [(twig, branched), (copy, copy_to(&cold().await, position, copy).await.unwrap())] {
+        let head = Head::open(&store.with_own_cache(), child, &head).await.unwrap();
+        let pages = head.view(position).await.unwrap().read_all((1..=PAGES).map(PageNo).collect()).await;
+        assert!(pages.unwrap() == story.pages);
+    }
+}

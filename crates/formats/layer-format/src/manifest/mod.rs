@@ -9,6 +9,7 @@
 
 mod parts;
 mod v3;
+mod whole;
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,7 @@ use tidewell_core::{DatabaseId, Format, FormatError, PageNo, PageSize, TreeShape
 
 use self::parts::Part;
 use self::v3::OutlineV3;
+pub use self::whole::Whole;
 use crate::table::{PackedRows, PlainRows, Section};
 use crate::{Block, Entry, Extent, GroupKey, Layer, ObjectId, Result, Row, Table, word};
 
@@ -163,15 +165,6 @@ impl Manifest {
         Ok(Self { outline, table, wake_set: Block::decode(rest)?, parts, encoded })
     }
 
-    /// The same snapshot, with each pack's owner changed. Every part must be loaded.
-    pub fn reowned(&self, owner: impl Fn(Option<DatabaseId>) -> Option<DatabaseId>) -> Self {
-        let mut outline = self.outline.clone();
-        outline.packs.iter_mut().for_each(|pack| pack.owner = owner(pack.owner));
-        let table = if self.parts.is_empty() { self.table.packed() } else { listed(&self.parts).into() };
-        let wake_set = Block::encode(&self.wake_set.entries().collect());
-        Self::of(&outline, &table, &wake_set, self.pieces().take(self.parts.len()).cloned())
-    }
-
     pub fn own_packs(&self) -> impl Iterator<Item = &Pack> {
         self.outline.packs.iter().filter(|pack| pack.owner.is_none())
     }
@@ -189,14 +182,6 @@ impl Manifest {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         self.table.rows().for_each(|row| groups.entry(row.group).or_default().push(self.layer(row)));
         groups
-    }
-
-    /// The blocks that a later snapshot no longer has.
-    pub fn superseded_by(&self, later: &Self) -> impl Iterator<Item = Extent> {
-        let mut kept: Vec<_> = later.table.rows().map(|row| later.layer(row).extent).collect();
-        kept.sort_unstable();
-        let extents = self.table.rows().map(|row| self.layer(row).extent);
-        extents.filter(move |extent| kept.binary_search(extent).is_err())
     }
 
     pub fn sheet_extents(&self) -> BTreeMap<u32, Extent> {

@@ -141,9 +141,7 @@ impl Manifest {
         self.wake_set.get(page).or_else(in_part)
     }
 
-    /// Its stored form, in order. Every part must be loaded.
-    pub fn pieces(&self) -> impl Iterator<Item = &Bytes> {
-        let parts = self.parts.iter().map(|part| &part.loaded.get().expect("a manifest is stored whole").0);
-        parts.chain([&self.encoded])
+    pub(super) fn loaded_parts(&self) -> impl Iterator<Item = &Bytes> {
+        self.parts.iter().filter_map(|part| Some(&part.loaded.get()?.0))
     }
 }

@@ -13,6 +13,7 @@ mod underlying;
 mod upper;
 mod warming;
 
+use std::borrow::Borrow;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use tokio::sync::SemaphorePermit;
 pub use self::clippings::Recalled;
 use self::habits::Habits;
 use self::parts::PartSource;
+pub use self::parts::WholeSnapshot;
 use crate::store::pieces::{load_piece, transfer_piece};
 use crate::store::transfers::Transfer;
 use crate::usage::{Predictor, Usage};
@@ -49,6 +51,12 @@ impl Deref for Snapshot {
     type Target = Manifest;
 
     fn deref(&self) -> &Manifest {
+        &self.manifest
+    }
+}
+
+impl Borrow<Manifest> for Snapshot {
+    fn borrow(&self) -> &Manifest {
         &self.manifest
     }
 }
@@ -264,6 +272,10 @@ impl Reader {
 
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
         self.load_rows(group).await?;
+        let _room = match self.store.group_room() {
+            Some(room) if !self.extents(group).all(|block| self.is_cached(block)) => room.begin_read().await,
+            _ => None,
+        };
         let found = match self.pick(group, page).await {
             None => match self.stack(group).await {
                 Ok(stack) => self.find_in(&stack, page)?,

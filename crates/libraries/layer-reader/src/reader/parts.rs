@@ -5,12 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewell_core::FormatError;
-use tidewell_layer_format::{Extent, GroupKey, Manifest, Result, in_object};
+use tidewell_layer_format::{Extent, GroupKey, Manifest, Result, Whole, in_object};
 
 use crate::head_bytes::HeadBytes;
 use crate::store::pieces::load_piece;
 use crate::usage::Predictor;
 use crate::{CacheKey, Reader, Snapshot, StoredChunk, fetch_many};
+
+/// Only such a snapshot can be stored.
+pub type WholeSnapshot = Whole<Arc<Snapshot>>;
 
 /// Where a stored manifest's parts are.
 #[derive(Default)]
@@ -20,6 +23,11 @@ pub(crate) struct PartSource {
 }
 
 impl Snapshot {
+    /// For a manifest that this process has put together, and not decoded.
+    pub fn made(manifest: Manifest) -> WholeSnapshot {
+        Whole::new(Arc::new(Self::from(manifest))).expect("a new manifest has its parts")
+    }
+
     pub(crate) fn stored(
         bytes: Bytes,
         extent: Extent,
@@ -69,11 +77,17 @@ impl Reader {
     }
 
     /// Makes the whole of the snapshot's table and wake set readable.
-    pub async fn load_parts(&self) -> Result<()> {
-        let missing: Vec<_> = self.snapshot.missing_parts().collect();
-        if missing.is_empty() {
-            return Ok(());
+    pub async fn load_parts(&self) -> Result<WholeSnapshot> {
+        loop {
+            match Whole::new(self.snapshot.clone()) {
+                Some(whole) => return Ok(whole),
+                None => self.load_missing_parts().await?,
+            }
         }
+    }
+
+    async fn load_missing_parts(&self) -> Result<()> {
+        let missing: Vec<_> = self.snapshot.missing_parts().collect();
         try_join_all(missing.into_iter().map(|number| self.fill_from_head(number))).await?;
         let missing: Vec<_> = self.snapshot.missing_parts().collect();
         let extents = missing.iter().map(|&number| self.snapshot.parts.extents[number]).collect();

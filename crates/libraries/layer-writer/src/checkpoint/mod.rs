@@ -18,7 +18,7 @@ use tidewell_core::{Generation, PageNo, TreeShape};
 use tidewell_layer_format::{
     Directory, Entry, Extent, GroupKey, Layer, Manifest, ObjectId, Outline, Pack, Result, Row, Sheet, Table,
 };
-use tidewell_layer_reader::{CacheKey, GroupRoom, Reader, Snapshot, blocking, fetch_many};
+use tidewell_layer_reader::{CacheKey, GroupRoom, Reader, Snapshot, WholeSnapshot, blocking, fetch_many};
 
 pub(crate) use self::changes::{Changes, pack};
 pub(crate) use self::interiors::{Images, Interiors};
@@ -53,7 +53,7 @@ struct Contents {
 
 impl Checkpoint {
     /// Uploads the new snapshot's packs. The snapshot itself goes into a head.
-    pub async fn run(mut self) -> Result<Snapshot> {
+    pub async fn run(mut self) -> Result<WholeSnapshot> {
         let group_bytes = Room::of(&self.base.store).group_bytes(self.changes.bytes());
         self.base.store = self.base.store.holding_groups_in(GroupRoom::new(group_bytes).into());
         self.base.load_parts().await?;
@@ -109,7 +109,7 @@ impl Checkpoint {
             images: this.base.snapshot.outline.images + images as u64,
         };
         let wake_set = wake_set::gather(&outline, |page| this.image(page)).await?;
-        Ok(Snapshot::from(Manifest::assemble(
+        Ok(Snapshot::made(Manifest::assemble(
             &outline,
             &table,
             wake_set,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewell_core::TreeShape;
 use tidewell_layer_format::{Error, Result};
-use tidewell_layer_reader::{Reader, Snapshot, Span, Store, blocking};
+use tidewell_layer_reader::{Reader, Span, Store, WholeSnapshot, blocking};
 
 use super::fresh_starts::blank_after;
 use super::strays::Strays;
@@ -91,7 +91,7 @@ impl Timeline {
         mut base: Reader,
         span: &Span,
         upload: &Upload<'_>,
-    ) -> Result<Arc<Snapshot>> {
+    ) -> Result<WholeSnapshot> {
         let size = self.shelf.page_size;
         let shape = own_shape(&base).or(upload.shape);
         if self.escapes_damage(span).await? {
@@ -144,7 +144,7 @@ impl Timeline {
         let kept = interiors.take_kept();
         let memory = self.shelf.store.reserve_kept(kept.values().map(|image| image.bytes.len()).sum());
         self.state.lock().interiors = memory.map(|memory| (span.end().position, kept, memory));
-        Ok(snapshot.into())
+        Ok(snapshot)
     }
 
     fn interiors_for(&self, span: &Span, depth: Depth) -> Interiors {

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use tidewell_core::{Position, Suspect};
 use tidewell_layer_format::{Ledger, Point, Result};
-use tidewell_layer_reader::{Head, Reader, Snapshot, Span, Target};
+use tidewell_layer_reader::{Head, Reader, Span, Target, WholeSnapshot};
 
 use super::{Timeline, Upload};
 use crate::draft::Draft;
@@ -113,7 +113,7 @@ impl Timeline {
         let last = run.last().expect("a run has spans").end().position;
         let mut chunks =
             self.state.lock().chunks(self.shelf.database, last, usize::MAX).into_iter().peekable();
-        let mut made: Option<(Position, Arc<Snapshot>)> = None;
+        let mut made: Option<(Position, WholeSnapshot)> = None;
         draft.unbind_all().await?;
         for span in run {
             while let Some((end, chunk)) = chunks.next_if(|(end, _)| end.position <= span.end().position) {

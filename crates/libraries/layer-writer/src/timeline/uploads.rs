@@ -229,7 +229,7 @@ impl Timeline {
             }
             draft.begin_epoch(span.end(), snapshot);
         } else if upload.depth == Depth::Settle {
-            draft.restate(base.snapshot);
+            draft.restate(base.load_parts().await?);
             draft.gather_log().await?;
             chunks.by_ref().for_each(|(end, chunk)| {
                 chunk.push_to(&mut draft, end, |draft, end, it| draft.push_inline(end, it.into()))
