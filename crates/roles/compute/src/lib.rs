@@ -84,6 +84,7 @@ pub async fn run(
     let reporter = host.clone();
     node.report(move || reporter.vitals());
     host.paging.start();
+    tokio::spawn(host.clone().patrol());
     let mut is_rebuilt = false;
     let end = async {
         tokio::select! {

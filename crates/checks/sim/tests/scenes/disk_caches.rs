@@ -217,6 +217,48 @@ fn its_pages_outlast_a_suspend_and_not_an_erasure() {
     });
 }
 
+/// The deletion comes long after its compute has last heard of the database.
+fn leaves_its_computes_disk(delete: impl AsyncFnOnce(&Writer, NodeId) + Send + 'static) {
+    play_without_detours(OPTIONS, async |scene| {
+        let writer = Writer::start(&scene.lab).await;
+        let compute = writer.compute().await;
+        let held = || scene.lab.metric(compute, "tidewell_compute_disk_cache_bytes");
+        writer.api.suspend("events").await;
+        sleep_ms(13_000).await;
+        assert!(held().await > Some(0.0));
+        delete(&writer, compute).await;
+        assert_eq!(held().await, Some(0.0));
+    });
+}
+
+#[test]
+fn nor_the_erasure_of_an_idle_database() {
+    leaves_its_computes_disk(async |writer, _| {
+        writer.api.erase("events").await;
+        sleep_ms(2000).await;
+    });
+}
+
+#[test]
+fn nor_its_deletion() {
+    leaves_its_computes_disk(async |writer, _| {
+        writer.api.delete("events").await;
+        sleep_ms(2000).await;
+    });
+}
+
+#[test]
+fn nor_a_deletion_that_its_compute_has_missed() {
+    leaves_its_computes_disk(async |writer, compute| {
+        writer.lab.pause(compute);
+        sleep_ms(20_000).await;
+        writer.api.delete("events").await;
+        sleep_ms(5000).await;
+        writer.lab.resume(compute);
+        sleep_ms(15_000).await;
+    });
+}
+
 #[test]
 fn its_leaves_push_out_no_page_of_a_neighbours() {
     play_without_detours(OPTIONS, async |scene| {

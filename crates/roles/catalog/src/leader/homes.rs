@@ -7,6 +7,7 @@ use tidewell_core::{DatabaseId, NodeName};
 use tidewell_wire::catalog::{Answer, CatalogError};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::homes::Dismiss;
+use tidewell_wire::page::Evict;
 
 use super::{Desk, Leader};
 
@@ -24,13 +25,20 @@ impl Leader {
         // An upload or a visit in the trash has filled that server's tier again.
         let visitor = before.row.page_server.as_ref();
         let visitor = visitor.filter(|_| after.is_trashed() && after.row.page_server.as_ref() != visitor);
-        if before.name().is_some() && after.name().is_none() || visitor.is_some() {
-            let mut nodes = after.cached_on().unwrap_or_else(|| after.page_servers().collect());
-            nodes.extend(visitor.filter(|node| !nodes.contains(node)));
-            let peers = nodes.into_iter().filter_map(|node| desk.fleet.peer(node));
-            for peer in peers.filter(|peer| peer.state.alive && peer.state.info.role == Role::Page) {
-                let node = &self.member.node;
-                node.network.link_to(&peer.state.info).notify_within(node.catalog.leisure(), &Dismiss(id));
+        let is_erased = after.row.deleted && !before.row.deleted;
+        if before.name().is_some() && after.name().is_none() || is_erased || visitor.is_some() {
+            let everyone = || desk.fleet.peers().map(|peer| &peer.state.info.name).collect();
+            let mut nodes =
+                after.cached_on().zip(before.cached_on()).map_or_else(everyone, |it| &it.0 | &it.1);
+            nodes.extend(visitor);
+            let (node, peers) = (&self.member.node, nodes.into_iter().filter_map(|it| desk.fleet.peer(it)));
+            for peer in peers.filter(|peer| peer.state.alive) {
+                let (link, leisure) = (|| node.network.link_to(&peer.state.info), node.catalog.leisure());
+                match peer.state.info.role {
+                    Role::Page => _ = link().notify_within(leisure, &Dismiss(id)),
+                    Role::Compute => drop(link().call(&Evict(id))),
+                    _ => {}
+                }
             }
         } else {
             let served_by = before.row.page_server.as_ref().filter(|_| after.row.page_server.is_none());

@@ -30,6 +30,14 @@ impl Memory {
         }
     }
 
+    pub fn databases(&self) -> impl Iterator<Item = DatabaseId> {
+        self.0.iter().map(|(database, _)| database)
+    }
+
+    pub fn forget(&self, database: DatabaseId) {
+        self.0.remove(&database);
+    }
+
     pub fn of(&self, database: DatabaseId) -> Vec<StatementCost> {
         self.0.get(&database).map(|all| all.to_vec()).unwrap_or_default()
     }

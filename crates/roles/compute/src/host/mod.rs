@@ -5,6 +5,7 @@
 mod demand;
 mod heir;
 mod memory;
+mod patrol;
 mod pulse;
 mod rows;
 mod slot;

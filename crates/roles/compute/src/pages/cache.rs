@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidewell_core::Timestamp;
 use tidewell_wire::row::History;
 use tokio::sync::Semaphore;
 
@@ -31,8 +32,8 @@ const DATABASE_BYTES: usize = 3 << 10;
 const ROUND_EVERY: Duration = Duration::from_secs(10);
 const NEIGHBOURS_PARTS: usize = 6;
 
-/// What one stay of a database has cached, and in which history.
-type Stay = (History, Arc<Mutex<Versions>>);
+/// What one stay of a database has cached, in which history, and when it began.
+type Stay = ((History, Timestamp), Arc<Mutex<Versions>>);
 
 pub struct Cache {
     databases: Mutex<BTreeMap<Key, Stay>>,
@@ -78,7 +79,7 @@ impl Cache {
     /// Pages from an earlier stay are kept if they are as of that very position, and the store's word on them still
     /// counts. Only committed pages are ever cached, and a committed position names one state within a history.
     pub fn attach(&self, key: Key, history: History, start: Snapshot) -> Arc<Mutex<Versions>> {
-        let earlier = self.remove(key).filter(|(of, _)| *of == history);
+        let earlier = self.remove(key).filter(|((of, _), _)| *of == history);
         let kept = earlier.and_then(|(_, earlier)| {
             let mut earlier = earlier.lock();
             let (resident, trust) =
@@ -89,10 +90,18 @@ impl Cache {
         });
         let versions = kept.unwrap_or_else(|| Versions::new(start, Resident::new(self.budget.clone())));
         let versions = Arc::new(Mutex::new(versions));
-        if self.databases.lock().insert(key, (history, versions.clone())).is_none() {
+        if self.databases.lock().insert(key, ((history, Timestamp::now()), versions.clone())).is_none() {
             self.budget.change(DATABASE_BYTES, 0);
         }
         versions
+    }
+
+    pub fn keys(&self) -> Vec<Key> {
+        self.databases.lock().keys().copied().collect()
+    }
+
+    pub fn attached_at(&self, key: Key) -> Option<Timestamp> {
+        self.databases.lock().get(&key).map(|((_, time), _)| *time)
     }
 
     /// Whether an earlier stay has left any pages.
