@@ -121,6 +121,8 @@ fn fit_allocator(budget_bytes: u64) {
     // A flood of reads takes fresh memory, and the kernel clears a whole huge page while every task on that thread waits.
     // See journal/decisions/wakes/floods.md.
     rustix::thread::disable_transparent_huge_pages(true).ok();
+    // The allocator would otherwise go on sparing huge pages, and return only whole stretches of 2 MiB.
+    mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, 0);
 }
 
 /// A disk that made a node start again may still be bad when it does.

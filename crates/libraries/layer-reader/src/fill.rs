@@ -41,6 +41,13 @@ impl View {
         Ok(groups.into_iter().map(|(group, pages)| Siblings { pages, group, stack: Vec::new() }).collect())
     }
 
+    /// The lengths of the blocks that these siblings hold once they are loaded.
+    pub async fn block_lengths(&self, siblings: &Siblings) -> Result<Vec<u32>> {
+        let Some(group) = siblings.group else { return Ok(Vec::new()) };
+        self.reader.load_rows(group).await?;
+        Ok(self.reader.extents(group).map(|block| block.length).collect())
+    }
+
     pub async fn load_siblings(&self, siblings: &mut Siblings) -> Result<()> {
         if let Some(group) = siblings.group {
             self.reader.load_rows(group).await?;

@@ -33,6 +33,8 @@ pub struct Context {
     pub memory: Memory,
     /// For large prefetches.
     pub group_room: GroupRoom,
+    /// For the groups that fills are expanding or sending.
+    pub fill_room: GroupRoom,
     pub metrics: Metrics,
     pub turns: Turns,
     /// Threads that give way to all others, for fills, the prefetches beside them, and floods of reads.
@@ -73,7 +75,8 @@ impl Context {
             store,
             tier,
             memory: Memory::new(options.ingest_bytes() as usize),
-            group_room: GroupRoom::new(options.prefetch_bytes()),
+            group_room: GroupRoom::new(options.prefetch_bytes()).with_reads(options.prefetch_bytes() / 2),
+            fill_room: GroupRoom::new(options.prefetch_bytes() / 2),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             fillers,

@@ -69,6 +69,8 @@ pub struct Database {
     pub prefetching: AtomicUsize,
     /// Its turn at the server's room, once that has been too many.
     pub group_room: OnceLock<Arc<GroupRoom>>,
+    /// Its turn at the room for fills.
+    pub fill_room: OnceLock<GroupRoom>,
     notes: Mutex<Notes>,
 }
 
@@ -112,6 +114,7 @@ impl Database {
             rehearsals: Default::default(),
             prefetching: AtomicUsize::new(0),
             group_room: OnceLock::new(),
+            fill_room: OnceLock::new(),
             notes: Mutex::new(Notes {
                 demands,
                 wanted,

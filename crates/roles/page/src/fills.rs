@@ -60,6 +60,9 @@ impl Fill {
     }
 
     async fn send(self: Arc<Self>, view: View, mut siblings: Siblings) -> Result<()> {
+        let lengths = view.block_lengths(&siblings).await?;
+        let room = self.database.fill_room.get_or_init(|| self.server.fill_room.clone());
+        let _room = room.take(|| lengths.iter().copied()).await;
         view.load_siblings(&mut siblings).await?;
         let link = &self.replies.link;
         while link.queued_bytes() > UNSENT_BYTES_MAX && !link.is_closed() {

@@ -55,7 +55,8 @@ impl Options {
         self.spare_bytes() / 6
     }
 
-    /// For the blocks that large prefetches have under way. Transfers may take as much.
+    /// For the blocks that large prefetches have under way. Transfers may take as much. Those prefetches'
+    /// reads take half as much beside, and so do fills.
     pub(crate) fn prefetch_bytes(&self) -> u64 {
         self.budget_bytes().max(BUDGET_BYTES_MIN) / 6
     }

@@ -53,8 +53,10 @@ impl Reader {
     /// On a full link, a read that is made ahead fetches the map of its group's bottom block in place of the block.
     ///
     /// A read that a statement is blocked on doesn't wait for that, since it passes the queue and needs only one round.
+    /// Nor does one of a large prefetch, whose database will want the whole group, and would pay a request for each leaf.
     async fn map_if_crowded(&self, group: GroupKey, page: PageNo) -> Option<Arc<Mapped>> {
         let (store, bottom) = (&self.store, self.extents(group).next()?);
+        store.group_room().is_none().then_some(())?;
         let place = bottom.cache_key(self.database);
         (!store.class().blocks_a_statement() && (store.is_crowded() || store.is_loading::<Mapped>(place)))
             .then_some(())?;

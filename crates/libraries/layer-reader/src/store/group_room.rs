@@ -1,4 +1,4 @@
-//! Bounds the blocks that reads of pages have under way.
+//! Bounds the reads of pages that are under way, and their blocks.
 //!
 //! A read holds each block of its group until the last has come, and the tier gives some far sooner than the store gives
 //! others. A block that has left the cache meanwhile is counted by nobody.
@@ -9,31 +9,60 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// What a block's transfer takes beside its bytes.
 const TRANSFER_BYTES: u64 = 8 << 10;
+/// What a read that waits for the tier or the store takes beside its blocks: a task for each, with its map and connection.
+const READ_BYTES: u32 = 72 << 10;
 
 /// Its clones share the room, and take turns while that is short.
+#[derive(Clone)]
 pub struct GroupRoom {
+    blocks: Room,
+    reads: Option<Room>,
+}
+
+impl GroupRoom {
+    pub fn new(bytes: u64) -> Self {
+        Self { blocks: Room::new(bytes), reads: None }
+    }
+
+    /// The same, with so much more for the reads themselves.
+    #[must_use]
+    pub fn with_reads(self, bytes: u64) -> Self {
+        Self { reads: Some(Room::new(bytes)), ..self }
+    }
+
+    /// A read takes this before any room for blocks.
+    pub(crate) async fn begin_read(&self) -> Option<SemaphorePermit<'_>> {
+        self.reads.as_ref()?.take(|| [READ_BYTES].into_iter()).await
+    }
+
+    /// Waits for room for the blocks that are missing, by their lengths. Another read may send for them meanwhile.
+    pub async fn take<I: Iterator<Item = u32>>(
+        &self,
+        missing: impl Fn() -> I,
+    ) -> Option<SemaphorePermit<'_>> {
+        self.blocks.take(missing).await
+    }
+}
+
+struct Room {
     kib: Arc<Semaphore>,
     kib_max: u32,
     turn: Mutex<()>,
 }
 
-impl Clone for GroupRoom {
+impl Clone for Room {
     fn clone(&self) -> Self {
         Self { kib: self.kib.clone(), kib_max: self.kib_max, turn: Mutex::default() }
     }
 }
 
-impl GroupRoom {
-    pub fn new(bytes: u64) -> Self {
+impl Room {
+    fn new(bytes: u64) -> Self {
         let kib_max = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
         Self { kib: Semaphore::new(kib_max as usize).into(), kib_max, turn: Mutex::default() }
     }
 
-    /// Waits for room for the blocks that are missing, by their lengths. Another read may send for them meanwhile.
-    pub(crate) async fn take<I: Iterator<Item = u32>>(
-        &self,
-        missing: impl Fn() -> I,
-    ) -> Option<SemaphorePermit<'_>> {
+    async fn take<I: Iterator<Item = u32>>(&self, missing: impl Fn() -> I) -> Option<SemaphorePermit<'_>> {
         let kib = || {
             let bytes: u64 = missing().map(|length| u64::from(length) + TRANSFER_BYTES).sum();
             Some((bytes >> 10).min(self.kib_max.into()) as u32).filter(|&kib| kib > 0)
