@@ -4,7 +4,9 @@ import base64
 import json
 import math
 import random
+import socket
 import sqlite3
+import ssl
 import threading
 import time
 from collections.abc import Generator, Sequence
@@ -57,6 +59,7 @@ class Feed:
         self._query = {"tables": ",".join(tables or []), "limit": "" if limit is None else limit, "wait_ms": _WAIT_MS}
         self._cursor = cursor or ""
         self._stopped = threading.Event()
+        self._has_connected = False
 
     def next(self) -> Batch | None:
         """Waits for a batch that moves the cursor. A read changes nothing, so it is sent again after a passing failure."""
@@ -66,7 +69,7 @@ class Feed:
                 batch = self._ask()
             except sqlite3.Error as failure:
                 end = min(end, time.monotonic() + self._timeout_s)
-                if code_of(failure) not in _PASSING or time.monotonic() >= end:
+                if not self._is_passing(failure) or time.monotonic() >= end:
                     raise
                 self._stopped.wait(random.uniform(0.5, 1.5))
                 continue
@@ -81,9 +84,20 @@ class Feed:
         self._stopped.set()
         self.http.interrupt()
 
+    def _is_passing(self, failure: sqlite3.Error) -> bool:
+        """An unknown host, or one that speaks no TLS, is an outage only if that address has worked before."""
+        cause = failure.__cause__
+        is_misaddressed = type(cause) is ssl.SSLError or (
+            isinstance(cause, socket.gaierror) and cause.errno != socket.EAI_AGAIN
+        )
+        if isinstance(cause, ssl.SSLCertVerificationError) or (is_misaddressed and not self._has_connected):
+            return False
+        return code_of(failure) in _PASSING
+
     def _ask(self) -> Batch:
         try:
             self.http.open()
+            self._has_connected = True
             status, _, body = self.http.get(f"changes?{urlencode(self._query | {'cursor': self._cursor})}")
         except (OSError, HTTPException) as failure:
             self.http.close()

@@ -2,7 +2,7 @@
 
 import re
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, cycle, islice
 from typing import TYPE_CHECKING, Any, Self
 
@@ -50,6 +50,9 @@ class Row:
         return hash((self._description, self._values))
 
 
+Sequence.register(Row)
+
+
 def _column(column: Json, detect_types: int) -> tuple[str, Converter | None]:
     name, converter = column["name"], None
     if detect_types & sqlite3.PARSE_COLNAMES and (typed := _TYPED_NAME.match(name)):
@@ -62,6 +65,9 @@ def _column(column: Json, detect_types: int) -> tuple[str, Converter | None]:
 def _converted(value: Any, converter: Converter | None) -> Any:
     if converter is None or value is None:
         return value
+    # As in `sqlite3`, which can't tell an empty value from NULL.
+    if isinstance(value, str | bytes) and not value:
+        return None
     return converter(value if isinstance(value, bytes) else str(value).encode())
 
 

@@ -23,7 +23,12 @@ def is_of_sql(code: str) -> bool:
 
 
 def error(code: str, message: str, extended_code: str | None = None) -> sqlite3.Error:
-    made = _CLASSES.get(code, sqlite3.OperationalError)(message if is_of_sql(code) else f"{code}: {message}")
+    if code == "RESPONSE_TOO_LARGE":
+        # The server means the protocol's cursors, which this driver's are not.
+        message = message.replace(", or use a cursor", "")
+    # Programs catch an `IntegrityError` as a duplicate.
+    kind = None if code == "SQLITE_MISMATCH" and "isn't valid UTF-8" in message else _CLASSES.get(code)
+    made = (kind or sqlite3.OperationalError)(message if is_of_sql(code) else f"{code}: {message}")
     name = extended_code or code
     number = getattr(sqlite3, name, sqlite3.SQLITE_ERROR)
     vars(made).update(code=code, sqlite_errorname=name, sqlite_errorcode=number)

@@ -68,6 +68,10 @@ class Http:
             return _TlsConnection(self._host, self._port or 443, timeout=_CONNECT_TIMEOUT_S, context=_tls_context())
         return _Connection(self._host, self._port or 80, timeout=_CONNECT_TIMEOUT_S)
 
+    @property
+    def is_open(self) -> bool:
+        return self._connection.sock is not None
+
     def open(self) -> None:
         """Connects, unless it has a connection that the other side hasn't closed. It sends no request."""
         if self._connection.sock is not None:

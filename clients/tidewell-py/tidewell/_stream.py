@@ -4,7 +4,7 @@ Three rules keep a transaction whole:
 
 - After any failure in it but an ordinary one of SQL's, nothing more is sent until the program has rolled it back.
 - If that `ROLLBACK` is lost, it is sent again before anything else, so that no later statement joins the transaction.
-- Only a lone `COMMIT` is sent again, or a refusal if no earlier request of its transaction would be lost.
+- Only a lone `COMMIT` or query is sent again, or a refusal if no earlier request of its transaction would be lost.
 """
 
 import random
@@ -15,13 +15,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from http.client import HTTPException
 
+from . import _sql
 from ._attempts import TAKE_LOCK, Attempt
 from ._errors import CONNECTION_FAILED, OUTCOME_UNKNOWN, TRANSACTION_ABORTED, code_of, error, is_conflict, is_of_sql
 from ._http import Http
 from ._values import Json, parse, statement, text
 
 _REFUSALS = ("OVERLOADED", "UNAVAILABLE")
-_ENDS = re.compile(r"\b(COMMIT|END|RELEASE)\b", re.IGNORECASE)
 _RETRY_AFTER = re.compile(r"retry after (\d+) ms")
 _ROLLBACK = b'{"type":"execute","stmt":{"sql":"ROLLBACK"}}'
 _COMMIT = b'{"type":"execute","stmt":{"sql":"COMMIT"}}'
@@ -84,10 +84,30 @@ class Stream:
         """The `BEGIN` to send in place of this one."""
         return TAKE_LOCK if self.attempt and self.attempt.is_last else begin
 
-    def script(self, sql: str) -> None:
-        if _ENDS.search(sql):
+    def query(self, encoded: bytes) -> Json:
+        """For one outside a transaction. A proxy may close an idle connection just as a request sets out on it."""
+        was_kept = self.http.is_open
+        try:
+            return self.execute([encoded], may_commit=False)[0]
+        except sqlite3.OperationalError as failure:
+            if not (was_kept and isinstance(failure.__cause__, ConnectionError)) or self._is_interrupted:
+                raise
+        return self.execute([encoded], may_commit=False)[0]
+
+    def script(self, sql: str, *, is_repeatable: bool) -> None:
+        if self.attempt and _sql.may_commit(sql):
             self._end_attempt()
-        self._run(b'{"type":"sequence","sql":%b}' % text(sql), False, True)
+        self._run(b'{"type":"sequence","sql":%b}' % text(sql), False, True, is_repeatable)
+
+    def compiles(self, sql: str) -> bool:
+        try:
+            self._run(b'{"type":"describe","sql":%b}' % text(sql), False, False)
+        except sqlite3.Error as failure:
+            return not is_of_sql(code_of(failure))
+        return True
+
+    def is_on(self, pragma: str) -> bool:
+        return bool(self.execute([statement(f"PRAGMA {pragma}")], may_commit=False)[0]["rows"][0][0])
 
     def commit(self) -> None:
         """`COMMIT` is alone in its request, so that the server can tell what became of it if its answer is lost."""
@@ -111,6 +131,11 @@ class Stream:
         if self.in_transaction and self.failure is None:
             self.failure, self._is_in_doubt = reason, is_in_doubt
 
+    def halt(self, reason: str) -> None:
+        """Fails everything until a rollback, even if the transaction has yet to begin."""
+        self.in_transaction = True
+        self.fail(reason)
+
     def interrupt(self) -> None:
         """From another thread, makes the running call fail. `end_interruption` must follow that call."""
         self._is_interrupted = True
@@ -131,7 +156,6 @@ class Stream:
     def leave_to_parent(self) -> None:
         """A child process goes on with the stream's settings, but without its socket and its transaction."""
         self.http.leave_to_parent()
-        self.fail("it belongs to the process that this one was forked from")
         self._baton = self._idle_baton
 
     def _end_attempt(self) -> None:
@@ -143,7 +167,7 @@ class Stream:
             code = OUTCOME_UNKNOWN if self._is_in_doubt else TRANSACTION_ABORTED
             raise error(code, f"the transaction has failed, so roll it back: {self.failure}")
 
-    def _run(self, request: bytes, begins: bool, may_commit: bool) -> list[Json]:
+    def _run(self, request: bytes, begins: bool, may_commit: bool, is_repeatable: bool = True) -> list[Json]:
         self._require_whole()
         was_inside, deadline = self.in_transaction, time.monotonic() + self.patience_s
         while True:
@@ -155,7 +179,7 @@ class Stream:
                 if is_open is None:
                     raise error(OUTCOME_UNKNOWN, "the server didn't say whether a transaction is open")
                 self.in_transaction = is_open
-                if may_commit and not is_open:
+                if may_commit and was_inside and not is_open:
                     self._end_attempt()
                 return results
             except BaseException as failure:
@@ -176,7 +200,7 @@ class Stream:
                     str(failure) or type(failure).__name__, is_in_doubt=may_commit and code in (OUTCOME_UNKNOWN, "")
                 )
                 delay_s = self._delay_s(failure)
-                if was_inside or code not in _REFUSALS or time.monotonic() + delay_s > deadline:
+                if was_inside or not is_repeatable or code not in _REFUSALS or time.monotonic() + delay_s > deadline:
                     raise
             time.sleep(delay_s)
             self.in_transaction, self.failure = False, None

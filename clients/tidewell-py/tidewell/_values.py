@@ -28,7 +28,7 @@ def text(value: str) -> bytes:
 
 
 def _encode(value: Any) -> bytes:
-    if type(value) not in _PLAIN:
+    if type(value) not in _PLAIN or (type(value), sqlite3.PrepareProtocol) in sqlite3.adapters:
         value = sqlite3.adapt(value, sqlite3.PrepareProtocol, value)
     if isinstance(value, str):
         return b'{"type":"text","value":%b}' % encode_basestring(value).encode()

@@ -1,25 +1,24 @@
-"""The driver under asyncio.
-
-Each connection waits for the network in a thread of its own. A shared pool could fill with writers that wait for the
-lock, and leave no thread for the commit that would free it.
-"""
+"""The driver under asyncio: which task may use a connection, and when its transactions end."""
 
 import asyncio
 import math
 import os
+import sqlite3
+import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, Self, TypeVar
 
-from . import _connection
+from . import _connection, _sql
 from ._attempts import attempts
+from ._blocks import Block, Place
 from ._changes import Batch, Feed
 from ._cursor import Cursor
 from ._errors import error
 from ._values import Parameters
+from ._worker import Daemon, Worker
 
 __all__ = ["Connection", "changes", "connect", "retry_transaction"]
 
@@ -29,41 +28,36 @@ T = TypeVar("T")
 _blocks: ContextVar[tuple["_Block", ...]] = ContextVar("tidewell.aio", default=())
 
 
-class Worker:
-    """Runs a blocking connection's calls in order."""
-
-    def __init__(self, connection: _connection.Connection) -> None:
-        self._connection = connection
-        self._process, self._thread = os.getpid(), ThreadPoolExecutor(1, "tidewell")
-
-    def submit(self, call: Callable[[], T]) -> Future[T]:
-        if self._process != os.getpid():
-            self._process, self._thread = os.getpid(), ThreadPoolExecutor(1, "tidewell")
-        return self._thread.submit(call)
-
-    async def run(self, call: Callable[[], T]) -> T:
-        future = self.submit(call)
-        try:
-            return await asyncio.wrap_future(future)
-        except asyncio.CancelledError:
-            # The program can't know whether the statement ran, so its transaction must not commit.
-            stream = self._connection._stream
-            if future.running():
-                stream.interrupt()
-            self.submit(stream.end_interruption)
-            raise
-
-    async def finish(self, call: Callable[[], None]) -> None:
-        """For a rollback or a close, which must run even if the task is cancelled."""
-        await asyncio.shield(asyncio.wrap_future(self.submit(call)))
+# asyncio closes a dropped generator in a task of its own, which takes two turns of the loop for each that wraps it.
+_TURNS_TO_CLOSE = 8
 
 
 class _Block:
-    def __init__(self, connection: "Connection") -> None:
+    """A `transaction` block, or all that is outside those."""
+
+    def __init__(self, connection: "Connection", holder: Place | None = None) -> None:
         self.connection = connection
+        self.process = os.getpid()
         self.has_ended = False
+        # A generator shares its consumer's context, so only its frame tells its own statements from the consumer's.
+        self.generator = holder if holder and holder.yields else None
+        self.task = asyncio.current_task() if self.generator else None
         # Held by each statement in the block, and by each block within it.
         self.turn = asyncio.Lock()
+        self.inner: _Block | None = None
+
+    async def take_turn(self, patience_s: float) -> None:
+        """A queue may be of any length, but one block may be waiting for this very call."""
+        while True:
+            inner = self.inner
+            try:
+                async with asyncio.timeout(max(patience_s, 0.1)):
+                    await self.turn.acquire()
+                    return
+            except TimeoutError:
+                if inner is not None and self.inner is inner:
+                    why = "database is locked: another task has a transaction on this connection"
+                    raise error("SQLITE_BUSY", why) from None
 
 
 class Connection:
@@ -73,13 +67,13 @@ class Connection:
         self._connection = _connection.Connection(
             database, auth_token, autocommit=True, check_same_thread=False, **options
         )
-        self._worker = Worker(self._connection)
+        self._worker = Worker(self._connection._stream)
         self._outside = _Block(self)
         self.row_factory: Callable[[Cursor, tuple[Any, ...]], Any] | None = None
 
     async def execute(self, sql: str, parameters: Parameters = ()) -> Cursor:
         """The cursor has all its rows, so its fetches aren't awaited."""
-        return await self._call(partial(self._cursor().execute, sql, parameters))
+        return await self._call(partial(self._cursor().execute, sql, parameters), _sql.verb(sql) == "SELECT")
 
     async def executemany(self, sql: str, rows: Iterable[Parameters]) -> Cursor:
         return await self._call(partial(self._cursor().executemany, sql, rows))
@@ -90,25 +84,34 @@ class Connection:
     @asynccontextmanager
     async def transaction(self) -> AsyncIterator[Self]:
         """Tasks that are started in the block belong to it, and other tasks wait for its end."""
-        async with self._turn():
-            block, blocking = _Block(self), self._connection
-            entered: list[object] = []
+        record, blocking = Block(sys._getframe()), self._connection
+        async with self._turn() as outer:
+            block = outer.inner = _Block(self, record.holder)
+            entered: list[Block] = []
 
-            def leave(kind: type[BaseException] | None) -> None:
+            def enter() -> None:
+                if outer is self._outside:
+                    blocking._stream.rollback()
+                blocking._enter(record)
+                entered.append(record)
+
+            def leave(keeps: bool) -> None:
                 if entered:
-                    blocking.__exit__(kind, None, None)
+                    blocking._leave(record, keeps)
 
-            kind: type[BaseException] | None = BaseException
-            token = _blocks.set((*_blocks.get(), block))
+            keeps = False
+            _blocks.set((*_blocks.get(), block))
             try:
-                await self._worker.run(lambda: entered.append(blocking.__enter__()))
+                await self._worker.run(enter)
                 yield self
-                async with block.turn:
-                    kind = None
+                await block.take_turn(blocking._stream.patience_s)
+                block.turn.release()
+                keeps = True
             finally:
-                block.has_ended = True
-                _blocks.reset(token)
-                await self._worker.finish(partial(leave, kind))
+                block.has_ended, outer.inner = True, None
+                # This may be another context than the one that entered.
+                _forget(block)
+                await self._worker.finish(partial(leave, keeps))
 
     async def close(self) -> None:
         await self._worker.finish(self._connection.close)
@@ -124,17 +127,64 @@ class Connection:
         cursor.row_factory = self.row_factory
         return cursor
 
-    async def _call(self, call: Callable[[], T]) -> T:
-        async with self._turn():
-            return await self._worker.run(call)
+    async def _call(self, call: Callable[[], T], is_query: bool = False) -> T:
+        async with self._turn(is_query) as block:
+            return await self._worker.run(partial(self._alone, call) if block is self._outside else call)
+
+    def _alone(self, call: Callable[[], T]) -> T:
+        """Other tasks would join a transaction that the call left open, or that a child process has inherited."""
+        stream = self._connection._stream
+        if stream.in_transaction:
+            stream.rollback()
+        try:
+            result = call()
+            if stream.in_transaction:
+                raise sqlite3.ProgrammingError(
+                    "this call has left a transaction open, so that was rolled back. Use `async with db.transaction()`"
+                )
+            return result
+        finally:
+            if stream.in_transaction:
+                stream.rollback()
+
+    async def _callers_blocks(self, is_query: bool) -> list[_Block]:
+        if self._outside.process != os.getpid():
+            self._outside = _Block(self)
+        blocks = [self._outside]
+        for block in [it for it in _blocks.get() if it.connection is self]:
+            if block.generator and not block.generator.encloses(sys._getframe()):
+                for _ in range(0 if block.has_ended else _TURNS_TO_CLOSE):
+                    await asyncio.sleep(0)
+                if block.has_ended and block.task is asyncio.current_task():
+                    _forget(block)
+                    continue
+                if not (is_query or block.has_ended):
+                    raise sqlite3.ProgrammingError(
+                        "a generator has a transaction open, which it would roll back if it were dropped. So only its "
+                        "own code may write. Read its rows first, or give it a connection of its own"
+                    )
+            blocks.append(block)
+        # Each step of a generator may run in another task, as under `wait_for`.
+        while (inner := blocks[-1].inner) and inner.generator and inner.generator.encloses(sys._getframe()):
+            blocks.append(inner)
+        return blocks
 
     @asynccontextmanager
-    async def _turn(self) -> AsyncIterator[None]:
-        blocks = [self._outside, *(block for block in _blocks.get() if block.connection is self)]
-        async with blocks[-1].turn:
+    async def _turn(self, is_query: bool = False) -> AsyncIterator[_Block]:
+        blocks = await self._callers_blocks(is_query)
+        if any(block.process != os.getpid() for block in blocks):
+            raise error("TRANSACTION_CLOSED", "this process was forked in a transaction, so open a new connection")
+        await blocks[-1].take_turn(self._connection._stream.patience_s)
+        try:
             if any(block.has_ended for block in blocks):
                 raise error("TRANSACTION_CLOSED", "this task was started in a transaction that has ended")
-            yield
+            yield blocks[-1]
+        finally:
+            blocks[-1].turn.release()
+
+
+def _forget(block: _Block) -> None:
+    _blocks.set(tuple(it for it in _blocks.get() if it is not block))
 
 
 async def retry_transaction(db: Connection, work: Callable[[Connection], Awaitable[T]]) -> T:
@@ -157,14 +207,13 @@ async def changes(
     timeout: float = math.inf,
 ) -> AsyncGenerator[Batch, None]:
     """As `tidewell.changes`."""
-    feed, thread = Feed(database, auth_token, cursor, tables, limit, timeout), ThreadPoolExecutor(1, "tidewell")
+    feed, thread = Feed(database, auth_token, cursor, tables, limit, timeout), Daemon()
     try:
         while batch := await asyncio.wrap_future(thread.submit(feed.next)):
             yield batch
     finally:
         feed.stop()
         thread.submit(feed.http.close)
-        thread.shutdown(wait=False)
 
 
 connect = Connection

@@ -6,6 +6,7 @@ import re
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, Self, TypeVar
+from weakref import WeakKeyDictionary
 
 from sqlalchemy import URL, Connection, exc, pool, util
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
@@ -17,7 +18,7 @@ import tidewell
 from ._attempts import Attempt, attempts
 from ._errors import code_of
 from ._values import Parameters
-from .aio import Worker
+from ._worker import Worker
 
 T = TypeVar("T")
 
@@ -30,9 +31,12 @@ _OPTIONS: dict[str, Callable[[str], Any]] = {
     "isolation_level": str,
 }
 
+# The `isolation_level` and `autocommit` that each connection had before `AUTOCOMMIT`.
+_modes: WeakKeyDictionary[tidewell.Connection, tuple[str | None, bool | None]] = WeakKeyDictionary()
+
 
 class Dialect(SQLiteDialect_pysqlite):
-    """Unlike `sqlite3`, it begins a transaction at the first statement, even a query, a savepoint or a `CREATE`."""
+    """As on `sqlite3`, a change of rows begins a transaction. Here a savepoint does too."""
 
     driver = "tidewell"
     supports_statement_cache = True
@@ -62,17 +66,37 @@ class Dialect(SQLiteDialect_pysqlite):
         address = URL.create("https" if is_secure else "http", host=url.host, port=url.port)
         options = {name: _OPTIONS[name](value) for name, value in query.items()}
         # The pool sees to it that a connection has one user at a time.
-        fixed = {"auth_token": url.password, "autocommit": False, "check_same_thread": False}
+        fixed = {"auth_token": url.password, "check_same_thread": False}
         return [f"{address}/{url.database or ''}"], fixed | options
 
     def on_connect(self) -> Any:
         """The server has the functions that SQLAlchemy would add."""
         return None
 
+    def connect(self, *arguments: Any, **options: Any) -> Any:
+        connection = tidewell.connect(*arguments, **options)
+        connection._puts_off_keys = True
+        return connection
+
     def do_ping(self, dbapi_connection: Any) -> bool:
-        # A query would begin a transaction.
+        # Under `autocommit=False`, a query would begin a transaction.
         dbapi_connection.execute("PRAGMA foreign_keys")
         return True
+
+    def set_isolation_level(self, dbapi_connection: Any, level: Any) -> None:
+        """`autocommit` would outrank the level that stands for `AUTOCOMMIT`. Both come back afterwards."""
+        driver = self.get_driver_connection(dbapi_connection)
+        before = _modes.pop(driver, None) or (driver.isolation_level, driver.autocommit)
+        super().set_isolation_level(dbapi_connection, level)
+        if level == "AUTOCOMMIT":
+            _modes[driver], driver._autocommit = before, None
+        else:
+            driver._level, driver._autocommit = before[0] or "", before[1]
+
+    def do_savepoint(self, connection: Any, name: str) -> None:
+        if begin := connection.connection.driver_connection._begin_before_savepoint():
+            connection.exec_driver_sql(begin)
+        super().do_savepoint(connection, name)
 
     def do_commit(self, dbapi_connection: Any) -> None:
         # SQLAlchemy takes a transaction for ended once its commit has failed.
@@ -111,7 +135,7 @@ class _AwaitingConnection(AdaptedConnection):
     _connection: Any
 
     def __init__(self, connection: tidewell.Connection) -> None:
-        self._connection, self._worker = connection, Worker(connection)
+        self._connection, self._worker = connection, Worker(connection._stream)
 
     def wait(self, call: Callable[[], T]) -> T:
         return util.await_only(self._worker.run(call))
@@ -123,6 +147,14 @@ class _AwaitingConnection(AdaptedConnection):
     @isolation_level.setter
     def isolation_level(self, level: str | None) -> None:
         self.wait(partial(setattr, self._connection, "isolation_level", level))
+
+    @property
+    def autocommit(self) -> Any:
+        return self._connection.autocommit
+
+    @autocommit.setter
+    def autocommit(self, autocommit: bool | None) -> None:
+        self.wait(partial(setattr, self._connection, "autocommit", autocommit))
 
     def cursor(self, server_side: bool = False) -> Any:
         return self._connection.cursor(partial(_AwaitingCursor, self))
@@ -161,7 +193,7 @@ class AsyncDialect(Dialect):
         return pool.AsyncAdaptedQueuePool
 
     def connect(self, *arguments: Any, **options: Any) -> Any:
-        return _AwaitingConnection(tidewell.connect(*arguments, **options))
+        return _AwaitingConnection(super().connect(*arguments, **options))
 
     def do_terminate(self, dbapi_connection: Any) -> None:
         dbapi_connection.terminate()

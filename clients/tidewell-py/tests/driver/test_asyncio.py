@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 from contextlib import suppress
 
 import pytest
@@ -58,3 +60,33 @@ def test_a_cancelled_statement_fails_its_transaction(relay, stored):
 
     asyncio.run(main())
     assert stored() == [2]
+
+
+def test_a_call_gives_up_on_a_block_that_waits_for_it(place):
+    async def main():
+        db = tidewell.aio.connect(*place, timeout=0.1)
+        has_entered = asyncio.Event()
+
+        async def outsider():
+            await has_entered.wait()
+            await db.execute(ADD, [1])
+
+        task = asyncio.create_task(outsider())
+        async with asyncio.timeout(60), db.transaction():
+            has_entered.set()
+            with pytest.raises(tidewell.OperationalError, match="another task"):
+                await task
+
+    asyncio.run(main())
+
+
+def test_a_follower_does_not_hold_up_the_exit(cluster):
+    program = """if True:
+        import asyncio, sys, tidewell.aio
+        async def follow():
+            async for _ in tidewell.aio.changes(*sys.argv[1:]):
+                loop.call_later(0.2, loop.stop)
+        loop = asyncio.new_event_loop()
+        task = loop.create_task(follow())
+        loop.run_forever()"""
+    subprocess.run([sys.executable, "-c", program, *cluster.create(row_changes=True)], check=True, timeout=60)

@@ -1,7 +1,11 @@
 import asyncio
 import math
+import socket
 import sqlite3
-from contextlib import aclosing, closing
+import ssl
+import subprocess
+import threading
+from contextlib import aclosing, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -66,3 +70,21 @@ def test_asyncio_waits_for_a_change_and_can_be_cancelled(place):
                 await asyncio.wait_for(anext(feed), 0.05)
 
     asyncio.run(follow())
+
+
+def test_a_certificate_that_is_not_trusted_is_no_outage(tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gateway"]
+    subprocess.run([*command, "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+
+    def answer_once(listener):
+        with listener, suppress(OSError):
+            context.wrap_socket(listener.accept()[0], server_side=True)
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    url = f"https://127.0.0.1:{listener.getsockname()[1]}/db/shop/"
+    threading.Thread(target=answer_once, args=[listener]).start()
+    with pytest.raises(tidewell.OperationalError, match="CERTIFICATE_VERIFY_FAILED"):
+        next(tidewell.changes(url, "token", timeout=5))

@@ -29,6 +29,30 @@ def test_sqlalchemys_transaction_holds_a_first_savepoint_and_a_change_of_schema(
     assert stored() == []
 
 
+@pytest.mark.parametrize("keeps_snapshot", [False, True])
+def test_a_session_has_a_snapshot_only_by_choice(place, db, stored, keeps_snapshot):
+    engine = create_engine(for_sqlalchemy(*place), connect_args={"autocommit": False} if keeps_snapshot else {})
+    with engine.connect().execution_options(isolation_level="AUTOCOMMIT") as connection:
+        connection.execute(ADD, {"n": 1})
+    with suppress(exc.OperationalError), engine.begin() as connection:
+        connection.execute(text("SELECT count(*) FROM t"))
+        db.executescript("INSERT INTO t VALUES (2)")
+        connection.execute(ADD, {"n": 3})
+    assert stored() == ([1, 2] if keeps_snapshot else [1, 2, 3])
+
+
+def test_a_migration_keeps_children_with_keys_off_and_gives_the_pool_its_keys_back(place, db):
+    db.executescript("CREATE TABLE c (n REFERENCES t (n) ON DELETE CASCADE); INSERT INTO t VALUES (1)")
+    db.executescript("INSERT INTO c VALUES (1)")
+    engine = create_engine(for_sqlalchemy(*place))
+    with engine.begin() as connection:
+        for sql in ["SELECT 1", "PRAGMA foreign_keys=OFF", "REPLACE INTO t VALUES (1)", "PRAGMA foreign_keys=ON"]:
+            connection.execute(text(sql))
+    with pytest.raises(exc.IntegrityError), engine.begin() as connection:
+        connection.execute(text("INSERT INTO c VALUES (2)"))
+    assert db.execute("SELECT * FROM c").fetchall() == [(1,)]
+
+
 def test_sqlalchemys_pool_works_after_a_lost_commit(relay, stored):
     engine = create_engine(for_sqlalchemy(*relay.place))
     with engine.connect() as connection:

@@ -74,6 +74,7 @@ def in_async_session(place, work):
 def in_django(place, work):
     url, token = place
     connections.settings[url] = {**connections.settings["default"], "NAME": url, "PASSWORD": token}
+    connections[url].cursor().execute(COUNT)
     return tidewell.django.retry_transaction(
         lambda: work(lambda sql: first(connections[url].cursor().execute(sql))), url
     )
@@ -143,6 +144,22 @@ def test_no_conflict_reaches_a_crowd(retrying, place, stored):
     with ThreadPoolExecutor(6) as threads:
         list(threads.map(add, range(30)))
     assert stored() == [*range(30)]
+
+
+def test_a_pragma_or_a_scripts_end_is_no_commit(place, db, stored):
+    def work(db):
+        db.execute("PRAGMA table_info(t)")
+        if (seen := first(db.execute(COUNT))) == 0:
+            overtake(place, 0)
+        db.executescript(f"INSERT INTO t VALUES (CASE WHEN 1 THEN 100 + {seen} END)")
+
+    tidewell.retry_transaction(db, work)
+    assert stored() == [0, 101]
+
+
+def test_django_learns_that_keys_stay_on_inside_a_transaction(place):
+    assert in_django(place, lambda _: connections[place[0]].disable_constraint_checking()) is False
+    assert connections[place[0]].disable_constraint_checking() is True
 
 
 def test_a_function_that_has_committed_a_part_is_not_run_again(place, db, stored):

@@ -1,5 +1,7 @@
 import json
 import sqlite3
+from collections.abc import Sequence
+from contextlib import suppress
 from datetime import date
 from enum import IntEnum
 
@@ -88,6 +90,47 @@ def test_executemany_may_pass_a_requests_limit_and_is_still_whole(place, stored)
     assert stored() == []
     assert db.executemany("INSERT INTO t SELECT ? WHERE length(?)", rows).rowcount == 30
     assert len(stored()) == 30
+
+
+def test_executemany_holds_back_no_row_that_the_program_takes_for_run(db, stored):
+    def rows():
+        yield from [(1,), (2,)]
+        assert db.execute("SELECT count(*) FROM t").fetchone() == (2,)
+        yield (3,)
+        db.commit()
+        assert stored() == [1, 2, 3]
+        yield (4,)
+        raise KeyError
+
+    with pytest.raises(KeyError):
+        db.executemany("INSERT INTO t VALUES (?)", rows())
+    db.commit()
+    assert stored() == [1, 2, 3, 4]
+
+
+def test_nothing_commits_without_the_rows_that_followed_a_failed_one_in_an_iterator(db, stored, code):
+    def load():
+        db.executemany("INSERT INTO t VALUES (?)", iter([(1,), (1,), (2,)]))
+
+    assert code(load) == "SQLITE_CONSTRAINT"
+    assert code(db.commit) == "TRANSACTION_ABORTED"
+    db.rollback()
+    with db:
+        db.execute("INSERT INTO t VALUES (3)")
+        with suppress(tidewell.IntegrityError), db:
+            load()
+    assert stored() == [3]
+
+
+def test_hooks_of_plain_types_and_empty_values_act_as_on_a_file(place, monkeypatch):
+    monkeypatch.setitem(sqlite3.adapters, (bytes, sqlite3.PrepareProtocol), bytes.hex)
+    monkeypatch.setitem(sqlite3.converters, "JSON", json.loads)
+    for db in tidewell.connect(*place, detect_types=2), sqlite3.connect("", detect_types=2):
+        db.row_factory = sqlite3.Row
+        row = db.execute("SELECT ?, '' AS \"a [json]\"", [b"\xff"]).fetchone()
+        assert isinstance(row, Sequence) and tuple(row) == ("ff", None)
+        with pytest.raises(sqlite3.OperationalError, match="UTF-8"):
+            db.execute("SELECT CAST(x'ff' AS TEXT)").fetchall()
 
 
 def test_a_script_reports_its_error(db, stored):

@@ -10,14 +10,79 @@ import tidewell
 ADD = "INSERT INTO t VALUES (?)"
 
 
-@pytest.mark.parametrize(
-    "sql",
-    ["REPLACE INTO t VALUES (1)", "WITH c AS (SELECT 1) INSERT INTO t SELECT * FROM c", "--\nINSERT INTO t VALUES (1)"],
-)
-def test_a_write_begins_a_transaction_however_it_starts(db, stored, sql):
+@pytest.mark.parametrize("sql", ["REPLACE INTO t VALUES (1)", "--\nINSERT INTO t VALUES (1)"])
+def test_a_write_begins_a_transaction(db, stored, sql):
     assert db.execute(sql).rowcount == 1
     db.rollback()
     assert stored() == []
+
+
+def test_a_write_that_starts_with_with_is_stored_at_once_but_in_a_block(db, stored):
+    sql = "WITH c AS (SELECT ?) INSERT INTO t SELECT * FROM c"
+    with suppress(KeyError), db:
+        db.execute(sql, [1])
+        raise KeyError
+    assert db.execute(sql, [2]).rowcount == 1
+    assert stored() == [2]
+
+
+def test_autocommit_outranks_the_level_and_has_no_other_values(place, stored):
+    db = tidewell.connect(*place, autocommit=False, isolation_level=None)
+    db.execute(ADD, [1])
+    db.rollback()
+    assert stored() == []
+    assert tidewell.connect(*place, autocommit=-1).autocommit is None
+    for options in {"autocommit": 1}, {"autocommit": 0}, {"timeout": -1}, {"detect_types": 4}:
+        with pytest.raises(ValueError, match=next(iter(options))):
+            tidewell.connect(*place, **options)
+    with pytest.raises(ValueError, match="autocommit"):
+        db.autocommit = "yes"
+    with pytest.raises(tidewell.NotSupportedError):
+        db.text_factory = bytes
+
+
+@pytest.mark.parametrize("sql", ["PRAGMA foreign_keys = OFF", "/* ; */ pragma main.'foreign_keys'(0)"])
+def test_a_pragma_holds_or_raises(db, stored, sql):
+    def keys():
+        return db.execute("PRAGMA foreign_keys").fetchone()[0]
+
+    with db:
+        db.execute("SELECT * FROM t")
+        db.execute("PRAGMA foreign_keys = ON")
+        for call, text in (db.execute, sql), (db.executescript, f"INSERT INTO t VALUES (1); {sql}"):
+            with pytest.raises(tidewell.OperationalError, match="inside a transaction"):
+                call(text)
+    with pytest.raises(tidewell.OperationalError, match="inside a transaction"):
+        db.executescript(f"BEGIN; {sql}; INSERT INTO t VALUES (2); COMMIT")
+    assert keys() == 1
+    with suppress(KeyError), db:
+        db.executescript(f"{sql}; INSERT INTO t VALUES (3)")
+        raise KeyError
+    assert (keys(), stored()) == (0, [])
+
+
+def test_a_write_that_does_not_compile_leaves_all_as_it_was(db):
+    db.execute("SELECT * FROM t")
+    db.execute("PRAGMA defer_foreign_keys = ON")
+    with pytest.raises(tidewell.OperationalError, match="no such table"):
+        db.execute("DELETE FROM missing")
+    assert (db.in_transaction, db.execute("PRAGMA defer_foreign_keys").fetchone()) == (False, (1,))
+
+
+def test_a_refused_script_is_not_repeated_over_temporary_rows(relay, code):
+    db = tidewell.connect(*relay.place)
+    db.execute("CREATE TEMP TABLE staged (n)")
+    relay.faults = ["refused"]
+    assert code(db.executescript, "INSERT INTO staged VALUES (1); INSERT INTO t SELECT * FROM staged") == "OVERLOADED"
+
+
+def test_a_query_is_repeated_once_if_its_kept_connection_closes(relay, code):
+    db = tidewell.connect(*relay.place)
+    db.execute("SELECT 1")
+    relay.faults = ["lost request"]
+    assert db.execute("SELECT 2").fetchone() == (2,)
+    relay.faults = ["lost request"] * 2
+    assert code(db.execute, "SELECT 3") == "CONNECTION_FAILED"
 
 
 def test_a_block_holds_all_its_statements(db, stored):
@@ -37,10 +102,11 @@ def test_a_block_holds_all_its_statements(db, stored):
     assert stored() == [2, 4]
 
 
-def test_a_programs_own_begin_may_follow_queries_but_no_write(place, stored):
+def test_a_programs_own_begin_never_replaces_a_transaction(place, stored):
     db = tidewell.connect(*place, autocommit=False)
     db.execute("SELECT * FROM t")
-    db.execute("BEGIN IMMEDIATE")
+    with pytest.raises(tidewell.OperationalError, match="within a transaction"):
+        db.execute("BEGIN IMMEDIATE")
     db.executemany(ADD, [[1]])
     db.execute("SELECT * FROM t")
     with pytest.raises(tidewell.OperationalError, match="within a transaction"):

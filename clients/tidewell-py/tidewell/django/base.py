@@ -6,6 +6,7 @@
 import sqlite3
 from collections.abc import Iterable, Mapping
 from contextlib import closing
+from itertools import chain
 from typing import Any, Self
 
 from django.core.exceptions import ImproperlyConfigured
@@ -26,8 +27,11 @@ class Cursor(tidewell.Cursor):
         return super().execute(sql if parameters is None else _with_sqlites_marks(sql, parameters), parameters)
 
     def executemany(self, sql: str, rows: Iterable[Parameters]) -> Self:
-        rows = list(rows)
-        return super().executemany(_with_sqlites_marks(sql, rows[0]), rows) if rows else self
+        iterator = iter(rows)
+        for first in iterator:
+            rest = chain([first], iterator) if iterator is rows else [first, *iterator]
+            return super().executemany(_with_sqlites_marks(sql, first), rest)
+        return self
 
 
 def _with_sqlites_marks(sql: str, parameters: Parameters) -> str:
@@ -73,7 +77,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if self.is_in_memory_db():
             return super().get_new_connection({k: v for k, v in conn_params.items() if k != "request_timeout"})
         options = {name: value for name, value in conn_params.items() if name != "uri"}
-        connection = tidewell.connect(auth_token=self.settings_dict["PASSWORD"], autocommit=True, **options)
+        connection = tidewell.connect(auth_token=self.settings_dict["PASSWORD"], **options)
+        connection._puts_off_keys = True
         # Foreign keys are on already, and saying so would cost each connection a request.
         for command in filter(str.strip, self.init_commands):
             connection.execute(command)
@@ -82,15 +87,18 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def create_cursor(self, name: str | None = None) -> Any:
         return super().create_cursor(name) if self.is_in_memory_db() else self.connection.cursor(Cursor)
 
-    def _set_autocommit(self, autocommit: bool) -> None:
-        if self.is_in_memory_db():
-            return super()._set_autocommit(autocommit)  # type: ignore[no-any-return]
-        with self.wrap_database_errors:
-            self.connection.isolation_level = self.transaction_mode or ""
-            self.connection.autocommit = autocommit
+    def _savepoint(self, sid: str) -> None:
+        if not self.is_in_memory_db() and (begin := self.connection._begin_before_savepoint()):
+            with self.wrap_database_errors:
+                self.connection.execute(begin)
+        super()._savepoint(sid)
+
+    def disable_constraint_checking(self) -> bool:
+        """Django would send the PRAGMA to learn whether it holds, and the driver refuses one that doesn't."""
+        is_inside = not self.is_in_memory_db() and self.connection is not None and self.connection.in_transaction
+        return not is_inside and bool(super().disable_constraint_checking())
 
     def is_usable(self) -> bool:
-        """A query would begin a transaction if autocommit is off."""
         try:
             self.connection.execute("PRAGMA foreign_keys")
         except tidewell.Error:
