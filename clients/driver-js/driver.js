@@ -1,11 +1,13 @@
 // The driver's own promises, on a real database. Faults come from a `fetch` that stands before it.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { createRequire } from "node:module";
 import { createServer } from "node:net";
 import { beforeEach, test } from "node:test";
-import { createClient, LibsqlError, transaction } from "@tidewell/client";
+import { createServer as createTlsServer } from "node:tls";
+import { changes, createClient, LibsqlError, transaction } from "@tidewell/client";
 import { createClient as createWebClient } from "@tidewell/client/web";
 import { authToken, url } from "./script.js";
 
@@ -203,6 +205,64 @@ test("a server that accepts and stays silent has been sent nothing only if TLS w
     await assert.rejects(client.execute(DEBIT), { code });
     server.close();
   }
+});
+
+test("a migration that writes nothing leaves cascades working", async () => {
+  await db.batch(["CREATE TABLE p (id INTEGER PRIMARY KEY)", "CREATE TABLE c (p REFERENCES p ON DELETE CASCADE)"]);
+  for (const statements of [[], ["SELECT 1"], ["SELECT * FROM missing"]]) {
+    await db.migrate(statements).catch((error) => assert.match(error.message, /missing/));
+    await db.batch(["INSERT INTO p VALUES (1)", "INSERT INTO c VALUES (1)", "DELETE FROM p"]);
+  }
+});
+
+test("writes that wait for the lock leave room for its holder's queries", async () => {
+  const narrow = createClient({ url, authToken, concurrency: 1 });
+  let waiting;
+  await transaction(narrow, async (tx) => {
+    await tx.execute(DEBIT);
+    waiting = narrow.execute(CREDIT);
+    await narrow.execute("SELECT 1");
+    await narrow.batch(["/* also */ WITH it AS (SELECT 'update') SELECT * FROM it"]);
+    await transaction(narrow, (tx) => tx.execute("SELECT 1"), "read");
+  });
+  await waiting;
+  assert.equal(await balances(), "-10,10");
+  assert.throws(() => createClient({ url, concurrency: -1 }), /concurrency/);
+  assert.throws(() => createClient({ url, retryMs: "long" }), /retryMs/);
+});
+
+test("a query is repeated once if its connection closes, and a write never", async () => {
+  const hangUp = () => Promise.reject(new TypeError("fetch failed", { cause: { code: "UND_ERR_SOCKET" } }));
+  await faulty("", [hangUp]).execute("SELECT 1");
+  await assert.rejects(faulty("", [hangUp, hangUp]).execute("SELECT 1"), { code: "OUTCOME_UNKNOWN" });
+  for (const sql of [DEBIT, `WITH it AS (SELECT 1) ${DEBIT}`, `SELECT 1; ${DEBIT}`]) {
+    await assert.rejects(faulty("", [hangUp]).executeMultiple(sql), { code: "OUTCOME_UNKNOWN" });
+  }
+});
+
+test("a certificate that isn't trusted is an error, and leaves no write in doubt", async () => {
+  const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=gateway -keyout - -out -".split(" ");
+  const pem = execFileSync("openssl", request, { stdio: "pipe" });
+  const server = createTlsServer({ key: pem, cert: pem });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const config = { url: `https://127.0.0.1:${server.address().port}`, signal: AbortSignal.timeout(60_000) };
+  for (const call of [() => createClient(config).execute(DEBIT), () => changes(config).next()]) {
+    await assert.rejects(call, { code: "BAD_CERTIFICATE" });
+  }
+});
+
+test("an answer that no string can hold rejects its promise", async () => {
+  const [part, parts] = [Buffer.alloc(1 << 20, " "), 513];
+  const server = createServer((socket) =>
+    socket.once("data", () => {
+      socket.write(`HTTP/1.1 200 X\r\ncontent-length: ${parts * part.length}\r\n\r\n`);
+      for (let sent = 0; sent < parts; sent++) socket.write(part);
+      socket.end();
+    }),
+  );
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const client = createClient({ url: `http://127.0.0.1:${server.address().port}` });
+  await assert.rejects(client.execute("SELECT 1"), { code: "RESPONSE_TOO_LARGE" });
 });
 
 test("CommonJS gets the same driver, and a local database gets libSQL's", async () => {

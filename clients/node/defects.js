@@ -91,6 +91,27 @@ const programs = {
     }
     await transaction(db, (tx) => void transfer(tx) ?? thrown).catch(() => {});
   },
+  async bystander() {
+    const thrown = new Promise((resolve) => process.on("unhandledRejection", resolve));
+    let fail;
+    new Promise((_, reject) => {
+      fail = reject;
+    });
+    await transaction(db, async (tx) => {
+      await tx.run("UPDATE accounts SET n = n - 10 WHERE id = 1");
+      fail(new Error("another request has failed"));
+      await thrown;
+    });
+  },
+  async lateTask() {
+    process.on("unhandledRejection", () => {});
+    const ended = transaction(db, (tx) => {
+      const debit = tx.run("UPDATE accounts SET n = n - 10 WHERE id = 1");
+      debit.then(() => ended).then(() => Promise.reject(new Error("the payee is unknown")));
+      return debit;
+    });
+    await ended;
+  },
   async rollback() {
     const failed = db.transaction(() => db.exec("UPDATE accounts SET n = 1"))();
     await failed.catch(() => db.exec("INSERT INTO hits VALUES (1)")).catch(() => {});

@@ -4,12 +4,25 @@
 import Sqlite from "knex/lib/dialects/sqlite3/index.js";
 import { Client as Remote } from "./src/client.js";
 import { nodeTransport } from "./src/node-http.js";
+import { statementsOf } from "./src/sql.js";
 
-/** @import { Client, Config, InValue, Transaction, TransactionMode } from "./types.js" */
+/** @import { Client, Config, InValue, ResultSet, Transaction, TransactionMode } from "./types.js" */
 /** @typedef {{ sql: string, bindings?: InValue[], response?: object[], context?: object }} Query */
+/** @typedef {(error: unknown, ...results: unknown[]) => void} Callback */
+/** @typedef {(sql: string, ...rest: any[]) => Connection} Call */
 
 const BEGIN = /^\s*BEGIN(?:\s+(DEFERRED|IMMEDIATE|EXCLUSIVE|CONCURRENT))?(?:\s+TRANSACTION)?[\s;]*$/i;
 const END = /^\s*(?:COMMIT|END|(ROLLBACK))(?:\s+TRANSACTION)?[\s;]*$/i;
+
+/** @param {ResultSet | undefined} result */
+function resultOf(result) {
+  const { columns = [], rows = [] } = result ?? {};
+  const plain = (/** @type {unknown} */ it) => (it instanceof ArrayBuffer ? Buffer.from(it) : it);
+  return {
+    response: rows.map((row) => Object.fromEntries(columns.map((name, at) => [name, plain(row[at])]))),
+    context: { lastID: Number(result?.lastInsertRowid ?? 0), changes: result?.rowsAffected ?? 0 },
+  };
+}
 
 /** Knex begins and ends transactions with statements. Those in between fail once the transaction has. */
 class Connection {
@@ -17,6 +30,8 @@ class Connection {
   #transaction;
   /** @type {Promise<unknown>} */
   #last = Promise.resolve();
+  /** @type {{ error: unknown } | undefined} A hook's statement has failed unheard, so its setting doesn't hold. */
+  #unheard;
   #client;
 
   /** @param {Client} client */
@@ -25,9 +40,73 @@ class Connection {
   }
 
   /** @param {Query} query */
-  run(query) {
-    const result = this.#last.then(() => this.#run(query));
-    this.#last = result.catch(() => {});
+  async query(query) {
+    try {
+      return resultOf(await this.#inTurn(() => this.#run(query)));
+    } finally {
+      // The query has reported that failure. With this, Knex's pool makes a new connection for the next.
+      if (this.#unheard) Object.assign(this, { __knex__disposed: this.#unheard.error });
+    }
+  }
+
+  // Knex hands a connection to the pool's hooks, which call it as one of the package `sqlite3`.
+
+  /** @type {Call} */
+  run(sql, ...rest) {
+    return this.#call(sql, rest, () => []);
+  }
+
+  /** @type {Call} */
+  get(sql, ...rest) {
+    return this.#call(sql, rest, (rows) => [rows[0]]);
+  }
+
+  /** @type {Call} */
+  all(sql, ...rest) {
+    return this.#call(sql, rest, (rows) => [rows]);
+  }
+
+  /**
+   * A statement at a time, since a script's settings would end with it.
+   * @param {string} script
+   * @param {Callback} [callback]
+   */
+  exec(script, callback) {
+    const done = this.#inTurn(async () => {
+      for (const sql of statementsOf(script)) await this.#run({ sql });
+    }, !callback);
+    done.then(() => callback?.(null), callback ?? (() => {}));
+    return this;
+  }
+
+  /** @param {() => void} [callback] */
+  serialize(callback) {
+    callback?.();
+    return this;
+  }
+
+  /**
+   * @param {string} sql
+   * @param {any[]} rest Its values, one by one or as an array, and then perhaps a callback.
+   * @param {(rows: object[]) => unknown[]} pick
+   */
+  #call(sql, rest, pick) {
+    /** @type {Callback | undefined} */
+    const callback = typeof rest.at(-1) === "function" ? rest.pop() : undefined;
+    const done = this.#inTurn(() => this.#run({ sql, bindings: rest.flat() }), !callback).then(resultOf);
+    done.then(({ response, context }) => callback?.call(context, null, ...pick(response)), callback ?? (() => {}));
+    return this;
+  }
+
+  /**
+   * @template T
+   * @param {() => Promise<T>} work
+   */
+  #inTurn(work, isUnheard = false) {
+    const result = this.#last.then(() => (this.#unheard ? Promise.reject(this.#unheard.error) : work()));
+    this.#last = result.catch((error) => {
+      if (isUnheard) this.#unheard = { error };
+    });
     return result;
   }
 
@@ -78,11 +157,6 @@ export default class Tidewell extends Sqlite {
    * @param {Query} query
    */
   async _query(connection, query) {
-    const result = await connection.run(query);
-    const { columns = [], rows = [] } = result ?? {};
-    const plain = (/** @type {unknown} */ it) => (it instanceof ArrayBuffer ? Buffer.from(it) : it);
-    query.response = rows.map((row) => Object.fromEntries(columns.map((name, at) => [name, plain(row[at])])));
-    query.context = { lastID: Number(result?.lastInsertRowid ?? 0), changes: result?.rowsAffected ?? 0 };
-    return query;
+    return Object.assign(query, await connection.query(query));
   }
 }

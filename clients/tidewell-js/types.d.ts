@@ -6,7 +6,7 @@ export interface Config {
   intMode?: IntMode;
   /** For how long a refused call is tried again. The default is 30,000, and 0 tries once. */
   retryMs?: number;
-  /** How many calls may start at once. The default is 20, and 0 lifts the limit. */
+  /** How many queries may start at once, and how many writes. The default is 20, and 0 lifts the limit. */
   concurrency?: number;
   /** Whether a `libsql:` URL uses TLS. The default is true. */
   tls?: boolean;
@@ -113,6 +113,7 @@ export interface Connection<T> {
  * If `work` throws, the transaction is rolled back, and its statements that haven't been sent fail. If a statement
  * gets no answer, all later ones fail, and so does the transaction, even if `work` catches the error. It also
  * fails if nothing catches a statement's error, or if `work` returns while one of its tasks waits for a statement.
+ * In Node.js it fails too if one of its tasks throws before the commit, and nothing catches that.
  */
 export function transaction<R>(
   db: Client,

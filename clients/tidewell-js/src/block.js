@@ -91,7 +91,7 @@ async function guarded(open, methods, whyEnded, work) {
     });
   }
 
-  try {
+  async function run() {
     const result = await work(Object.fromEntries(methods.map((name) => [name, (...args) => enqueue(name, args)])));
     // `work` can't answer for the statements that it didn't await, so any failure of theirs ends the transaction.
     // So does a task that still waits for one, since nothing tells when that task has sent its last.
@@ -106,9 +106,12 @@ async function guarded(open, methods, whyEnded, work) {
     stop ??= straggler;
     if (stop) throw stop.error;
     return result;
+  }
+
+  try {
+    return await failures.during(run);
   } finally {
     stop ??= closed("this statement did not run, since its transaction has ended");
     await last;
-    failures.close();
   }
 }

@@ -2,6 +2,7 @@
 
 import { Endpoint, sleep } from "./endpoint.js";
 import { hasCode } from "./errors.js";
+import { isMisaddressed } from "./network.js";
 import { fromBase64 } from "./values.js";
 
 /** @import { Batch, ChangesConfig } from "../types.js" */
@@ -25,9 +26,10 @@ function decode(row = {}) {
  * @param {Endpoint} endpoint
  * @param {URLSearchParams} query
  * @param {ChangesConfig} config
+ * @param {boolean} hasWorked An unknown host is an outage only if that address has worked before.
  * @returns {Promise<Batch | undefined>} Nothing once the signal has been given.
  */
-async function ask(endpoint, query, { signal, retryMs = Number.POSITIVE_INFINITY }) {
+async function ask(endpoint, query, { signal, retryMs = Number.POSITIVE_INFINITY }, hasWorked) {
   let end;
   while (!signal?.aborted) {
     // `AbortSignal.any` would leave something on the caller's signal for each request.
@@ -40,6 +42,7 @@ async function ask(endpoint, query, { signal, retryMs = Number.POSITIVE_INFINITY
       return await endpoint.send(`changes?${query}`, { signal: request.signal }, isWhole);
     } catch (error) {
       if (signal?.aborted) return;
+      if (!hasWorked && isMisaddressed(error)) throw error;
       end ??= Date.now() + retryMs;
       if (!hasCode(error, "UNAVAILABLE", "OVERLOADED", "OUTCOME_UNKNOWN") || Date.now() >= end) throw error;
       await sleep((error.retryAfterMs ?? RETRY_AFTER_MS) * (1 + Math.random() / 4));
@@ -65,7 +68,7 @@ export async function* changes(config) {
   const endpoint = new Endpoint(config);
   const given = { cursor: cursor ?? "", tables: tables?.join(",") ?? "", limit: String(limit ?? "") };
   const query = new URLSearchParams({ ...given, wait_ms: String(WAIT_MS) });
-  for (let batch = await ask(endpoint, query, config); batch; batch = await ask(endpoint, query, config)) {
+  for (let batch = await ask(endpoint, query, config, false); batch; batch = await ask(endpoint, query, config, true)) {
     if (batch.transactions.length === 0 && batch.cursor === query.get("cursor")) continue;
     query.set("cursor", batch.cursor);
     for (const { changes } of batch.transactions) {

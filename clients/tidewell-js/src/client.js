@@ -2,8 +2,9 @@
 
 import { Endpoint } from "./endpoint.js";
 import { failure } from "./errors.js";
+import { isHangUp, isTooLong } from "./network.js";
 import { begin, CLOSE, chain, execute, responseOf, resultsOf } from "./protocol.js";
-import { settingOf, splitOf } from "./sql.js";
+import { onlyReads, settingOf, splitOf } from "./sql.js";
 import { Streams } from "./streams.js";
 import { Transaction } from "./transaction.js";
 import { ResultSet, statementOf } from "./values.js";
@@ -44,13 +45,13 @@ export class Client {
     const setting = settingOf(statement.sql);
     const result = setting
       ? await this.#streams.set(setting, statement)
-      : (await this.#alone(execute(statement), responseOf)).result;
+      : (await this.#alone([execute(statement)], [statement], responseOf)).result;
     return new ResultSet(result, this.#intMode);
   }
 
   /** @param {string} sql */
   async executeMultiple(sql) {
-    await this.#alone({ type: "sequence", sql }, responseOf);
+    await this.#alone([{ type: "sequence", sql }], [{ sql }], responseOf);
   }
 
   /**
@@ -63,7 +64,9 @@ export class Client {
 
   /** @param {InStatement[]} statements */
   async migrate(statements) {
-    return this.#atomically([{ sql: "PRAGMA foreign_keys=off" }, begin("deferred")], statements);
+    // The server takes a stream that closes with keys off, and has written nothing, for a program's mistake.
+    const closing = ["ROLLBACK", "PRAGMA foreign_keys=on"].map((sql) => execute({ sql }));
+    return this.#atomically([{ sql: "PRAGMA foreign_keys=off" }, begin("deferred")], statements, closing);
   }
 
   /** @param {TransactionMode} mode */
@@ -87,25 +90,42 @@ export class Client {
 
   /**
    * @template T
-   * @param {Request} request
+   * @param {Request[]} requests
+   * @param {Statement[]} statements Those that the requests hold, but for a `COMMIT`.
    * @param {(answer: Answer) => T} read
    */
-  #alone(request, read) {
-    const streams = this.#streams;
-    return streams.start(async (baton) => read(await streams.endpoint.post(baton, [request, CLOSE])));
+  async #alone(requests, statements, read) {
+    const [streams, isQuery] = [this.#streams, statements.every((it) => onlyReads(it.sql))];
+    /** @param {string | null} baton */
+    const send = (baton) => streams.endpoint.post(baton, [...requests, CLOSE]);
+    return streams.start(async (baton) => {
+      try {
+        return read(await send(baton));
+      } catch (error) {
+        if (isQuery && isTooLong(error)) {
+          throw failure("RESPONSE_TOO_LARGE", "the result is too large for one answer; page through it", error);
+        }
+        // A proxy may close an idle connection just as a request sets out on it.
+        if (!isQuery || !isHangUp(error)) throw error;
+        return read(await send(baton));
+      }
+    }, !isQuery);
   }
 
   /**
    * If a statement fails, `COMMIT` doesn't run, and the stream's close rolls the transaction back.
    * @param {Statement[]} opening
    * @param {(InStatement | [string, InArgs?])[]} given
+   * @param {Request[]} closing Requests that run whatever has happened, and may fail.
    */
-  async #atomically(opening, given) {
+  async #atomically(opening, given, closing = []) {
     const statements = given.map((it) => statementOf(it));
     const split = splitOf(statements.map((it) => it.sql));
     if (split) throw split;
     const request = chain(opening, [...statements, { sql: "COMMIT" }]);
-    const results = await this.#alone(request, (answer) => resultsOf(answer, opening.length, statements.length));
+    const results = await this.#alone([request, ...closing], [...opening, ...statements], (answer) =>
+      resultsOf(answer, opening.length, statements.length),
+    );
     return results.map((it) => new ResultSet(it, this.#intMode));
   }
 }

@@ -2,6 +2,8 @@
 
 import { addressOf } from "./address.js";
 import { failure, fromServer, LibsqlError } from "./errors.js";
+import { unanswered } from "./network.js";
+import { Turns } from "./turns.js";
 
 /** @import { Config } from "../types.js" */
 /** @import { Answer, Request } from "./protocol.js" */
@@ -13,9 +15,7 @@ import { failure, fromServer, LibsqlError } from "./errors.js";
  * @typedef {(base: string, headers: Record<string, string>) => Send} Transport
  */
 
-const NAME = "tidewell-js-0.4.0";
-/** Failures of a connection that was never made. */
-const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
+const NAME = "tidewell-js-0.5.0";
 // Kept from the start, since a test may replace the timers with ones that never fire.
 const { setTimeout } = globalThis;
 
@@ -27,14 +27,13 @@ export function sleep(ms) {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
-/** @param {any} error */
-function unanswered(error) {
-  const reason = [error?.message, error?.cause?.message || error?.cause?.code || error?.code]
-    .filter(Boolean)
-    .join(": ");
-  return UNSENT.includes(error?.cause?.code ?? error?.code)
-    ? failure("UNAVAILABLE", `the gateway can't be reached, so nothing was sent (${reason})`, error)
-    : failure("OUTCOME_UNKNOWN", `a network error left this request with no answer (${reason})`, error);
+/**
+ * @param {string} name
+ * @param {unknown} value
+ */
+function amount(name, value) {
+  if (typeof value === "number" && value >= 0) return value;
+  throw new TypeError(`${name} must be a number that is 0 or more, and not ${String(value)}`);
 }
 
 /** @param {string} text */
@@ -62,9 +61,8 @@ function fetchTransport(own) {
 export class Endpoint {
   #send;
   #retryMs;
-  #freeTurns;
-  /** @type {Set<() => void>} */
-  #waiting = new Set();
+  #queries;
+  #writes;
 
   /**
    * @param {Config} config
@@ -76,8 +74,10 @@ export class Endpoint {
     const headers = { "content-type": "application/json", "x-libsql-client-version": NAME };
     if (token) headers.authorization = `Bearer ${token}`;
     this.#send = (config.fetch ? fetchTransport(config.fetch) : transport)(base, headers);
-    this.#retryMs = config.retryMs ?? 30_000;
-    this.#freeTurns = (config.concurrency ?? 20) || Number.POSITIVE_INFINITY;
+    this.#retryMs = amount("retryMs", config.retryMs ?? 30_000);
+    const turns = amount("concurrency", config.concurrency ?? 20) || Number.POSITIVE_INFINITY;
+    this.#queries = new Turns(turns);
+    this.#writes = new Turns(turns);
   }
 
   /**
@@ -121,16 +121,16 @@ export class Endpoint {
 
   /**
    * Runs work that starts a stream, in its turn, and again after each refusal. A refusal has committed nothing.
-   * Requests that continue a transaction take no turn, since those that have one may wait for its lock.
+   * Writes may all be waiting for a lock whose holder needs a query. So queries have turns of their own, and requests
+   * that continue a transaction take none.
    * @template T
    * @param {() => Promise<T>} work
+   * @param {boolean} mayWait Whether it may wait for the write lock.
    * @returns {Promise<T>}
    */
-  async start(work) {
+  start(work, mayWait) {
     const end = Date.now() + this.#retryMs;
-    if (this.#freeTurns > 0) this.#freeTurns--;
-    else await new Promise((resolve) => this.#waiting.add(() => resolve(undefined)));
-    try {
+    return (mayWait ? this.#writes : this.#queries).take(async () => {
       for (;;) {
         try {
           return await work();
@@ -141,14 +141,6 @@ export class Endpoint {
           await sleep(ms * (1 + Math.random() / 4));
         }
       }
-    } finally {
-      this.#passTurn();
-    }
-  }
-
-  #passTurn() {
-    const [next] = this.#waiting;
-    if (this.#waiting.delete(next)) next();
-    else this.#freeTurns++;
+    });
   }
 }

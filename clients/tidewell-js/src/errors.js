@@ -90,7 +90,9 @@ export function failure(code, message, cause) {
  * @param {ServerError} sent
  * @param {number} [index] The statement's place in its batch.
  */
-export function fromServer({ message, code, extended_code: extended }, index) {
+export function fromServer({ message: said, code, extended_code: extended }, index) {
+  // This driver has no cursors.
+  const message = code === "RESPONSE_TOO_LARGE" ? said.replace(", or use a cursor", "") : said;
   const raw = RAW_CODES[extended ?? code] ?? RAW_CODES[code];
   const error =
     index === undefined

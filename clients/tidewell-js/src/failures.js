@@ -1,7 +1,7 @@
-// Tells whether a program has caught the failures of its statements.
+// Tells whether a program has caught the failures of its statements and tasks.
 
-import { sleep } from "./endpoint.js";
 import { failure } from "./errors.js";
+import { knowsOwners, listening, reported } from "./rejections.js";
 
 /**
  * `await` calls the `then` of a subclass, though not that of a plain promise.
@@ -14,19 +14,14 @@ class Watched extends Promise {
   }
 }
 
-/**
- * @typedef {(name: string, listener: (error: unknown) => void) => void} Subscription
- * @typedef {{ prependListener: Subscription, off: Subscription, listenerCount: (name: string) => number }} Emitter
- */
-
 /** Finds the failures of a transaction's statements that nothing has caught. */
 export class Failures {
   /** @type {{ error: unknown, isHeard: () => boolean }[]} */
   #all = [];
   /** @type {Set<unknown>} */
   #unhandled = new Set();
-  /** @type {(() => void) | undefined} */
-  #stopListening;
+  /** @type {{ error: unknown } | undefined} */
+  #thrown;
 
   /**
    * Gives a promise like `promise`, and watches that and all that are chained to it.
@@ -41,7 +36,6 @@ export class Failures {
     const watched = new Watched((resolve, reject) => {
       promise.then(resolve, (error) => {
         this.#all.push({ error, isHeard: () => isHeard });
-        this.#stopListening ??= this.#listen();
         reject(error);
       });
     });
@@ -55,37 +49,23 @@ export class Failures {
     return watched;
   }
 
-  /** A task that awaits a failure passes it on to a promise of its own, perhaps as another error. Only the runtime sees that. */
-  #listen() {
-    const scope = /** @type {Partial<EventTarget> & { process?: Partial<Emitter> }} */ (globalThis);
-    const note = (/** @type {unknown} */ error) => void this.#unhandled.add(error);
-    const noteEvent = (/** @type {Event} */ event) => note("reason" in event && event.reason);
-    const [{ process }, name] = [scope, "unhandledRejection"];
-    const noteRejection = (/** @type {unknown} */ error) => {
-      note(error);
-      process?.off?.(name, noteRejection);
-      // With no listener Node would have ended or warned, as its options say.
-      if (!process?.listenerCount?.(name)) Promise.reject(error);
-    };
-    process?.prependListener?.(name, noteRejection);
-    scope.addEventListener?.("unhandledrejection", noteEvent);
-    return () => {
-      process?.off?.(name, noteRejection);
-      scope.removeEventListener?.("unhandledrejection", noteEvent);
-    };
+  /**
+   * A task that awaits a failure passes it on to a promise of its own, perhaps as another error.
+   * @template T
+   * @param {() => Promise<T>} work
+   */
+  during(work) {
+    return listening((error, isOwn) => {
+      if (isOwn) this.#thrown ??= { error };
+      if (this.#all.length > 0) this.#unhandled.add(error);
+    }, work);
   }
 
   async uncaught() {
-    // Runtimes report unhandled rejections between turns of the event loop.
-    if (this.#all.length > 0) await sleep(0);
+    if (knowsOwners || this.#all.length > 0) await reported();
     const own = this.#all.find(({ error, isHeard }) => !isHeard() || this.#unhandled.has(error));
-    if (own || this.#unhandled.size === 0) return own;
+    if (own || this.#unhandled.size === 0) return own ?? this.#thrown;
     const why = "this transaction was rolled back, since an error that nothing caught followed a failed statement";
     return { error: failure("TRANSACTION_CLOSED", why, [...this.#unhandled][0]) };
-  }
-
-  close() {
-    this.#stopListening?.();
-    this.#stopListening = () => {};
   }
 }

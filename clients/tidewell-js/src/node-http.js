@@ -35,14 +35,18 @@ export function nodeTransport(base, headers) {
         sent.on("close", () => clearTimeout(timer));
       }
       sent.on("error", reject).on("response", (reply) => {
-        let text = "";
-        reply.setEncoding("utf8").on("error", reject);
-        reply.on("data", (part) => {
-          text += part;
+        /** @type {Buffer[]} */
+        const parts = [];
+        reply.on("error", reject).on("data", (part) => parts.push(part));
+        reply.on("end", () => {
+          // An answer may be too long for a string, and an error in an event's handler would end the process.
+          try {
+            const text = Buffer.concat(parts.splice(0)).toString();
+            resolve({ status: reply.statusCode ?? 0, retryAfter: reply.headers["retry-after"], text });
+          } catch (error) {
+            reject(error);
+          }
         });
-        reply.on("end", () =>
-          resolve({ status: reply.statusCode ?? 0, retryAfter: reply.headers["retry-after"], text }),
-        );
       });
       sent.end(body);
     });

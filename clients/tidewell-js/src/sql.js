@@ -6,6 +6,10 @@ const COMMENT = /--[^\n]*|\/\*.*?(?:\*\/|$)/gs;
 const QUOTED_OR_COMMENT = new RegExp(`'[^']*'?|"[^"]*"?|\`[^\`]*\`?|\\[[^\\]]*\\]?|${COMMENT.source}`, "gs");
 const TRIGGER = /\bCREATE\s+(?:TEMP\w*\s+)?TRIGGER\b.*?(?:;\s*END\b|$)/gis;
 const ASSIGNMENT = /^[\s;]*PRAGMA\b\s*(?:\S+\s*\.\s*)?["'`[]?(\w+)["'`\]]?\s*[=(]/i;
+const READS = /^\s*(?:SELECT|VALUES|WITH|EXPLAIN|PRAGMA|SAVEPOINT|BEGIN)\b/i;
+const MAY_READ = new RegExp(`^\\s*[-/;]|${READS.source}`, "i");
+const WRITES =
+  /^\s*(?:WITH\b.*\b(?:INTO|UPDATE|DELETE)\b|BEGIN\s+(?:IMMEDIATE|EXCLUSIVE)|PRAGMA\b.*(?:optimize|vacuum|tidewell_|(?:user_version|application_id)\s*[=(]))/is;
 
 /** The PRAGMAs that belong to a connection and outlast its transactions. */
 const SETTINGS = new Set([
@@ -34,6 +38,27 @@ export function settingOf(sql) {
   if (!/pragma/i.test(sql)) return undefined;
   const name = ASSIGNMENT.exec(sql.replace(COMMENT, " "))?.[1].toLowerCase();
   return name && SETTINGS.has(name) ? name : undefined;
+}
+
+/**
+ * A script's statements. A trigger's body is part of its statement.
+ * @param {string} script
+ */
+export function statementsOf(script) {
+  const blank = (/** @type {string} */ found) => " ".repeat(found.length);
+  const bare = script.replace(QUOTED_OR_COMMENT, blank).replace(TRIGGER, (found) => found.replaceAll(";", " "));
+  const found = [...bare.matchAll(/[^;]+/g)].filter(([sql]) => sql.trim());
+  return found.map(({ 0: sql, index }) => script.slice(index, index + sql.length));
+}
+
+/**
+ * Whether a statement or a script is sure not to ask for the write lock.
+ * @param {string} text
+ */
+export function onlyReads(text) {
+  if (!MAY_READ.test(text)) return false;
+  const statements = text.replace(QUOTED_OR_COMMENT, " ").split(";");
+  return statements.every((sql) => !sql.trim() || (READS.test(sql) && !WRITES.test(sql)));
 }
 
 /**

@@ -32,11 +32,12 @@ export class Streams {
   /**
    * @template T
    * @param {(baton: string | null) => Promise<T>} work Sends a stream's first request. It may be called again.
+   * @param {boolean} mayWait Whether it may wait for the write lock.
    */
-  async start(work) {
+  async start(work, mayWait) {
     this.requireOpen();
     await this.#lastChange;
-    return this.#start(work);
+    return this.#start(work, mayWait);
   }
 
   /**
@@ -53,7 +54,7 @@ export class Streams {
         this.#baton = answer.baton;
         this.#settings.set(name, statement);
         return result;
-      }),
+      }, false),
     );
     this.#lastChange = change.catch(() => {});
     return change;
@@ -63,8 +64,9 @@ export class Streams {
    * A baton ends when its database is reset or the cluster's secrets are replaced. Its request has then not run.
    * @template T
    * @param {(baton: string | null) => Promise<T>} work
+   * @param {boolean} mayWait
    */
-  #start(work) {
+  #start(work, mayWait) {
     return this.endpoint.start(async () => {
       const baton = this.#baton;
       try {
@@ -76,6 +78,6 @@ export class Streams {
       resultsOf(answer, 0, 0);
       if (this.#baton === baton) this.#baton = answer.baton;
       return work(answer.baton);
-    });
+    }, mayWait);
   }
 }

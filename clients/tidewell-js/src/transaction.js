@@ -6,7 +6,7 @@
 import { sleep } from "./endpoint.js";
 import { failure, hasCode, isSqlError } from "./errors.js";
 import { CLOSE, chain, execute, GET_AUTOCOMMIT, responseOf, resultsOf, TAKE_LOCK } from "./protocol.js";
-import { splitOf } from "./sql.js";
+import { onlyReads, splitOf } from "./sql.js";
 import { ResultSet, statementOf } from "./values.js";
 
 /** @import { InArgs, InStatement, IntMode } from "../types.js" */
@@ -148,12 +148,13 @@ export class Transaction {
     const locks = statements[0]?.sql === TAKE_LOCK && !begin.sql.endsWith("READONLY");
     const request = locks ? chain(statements.slice(0, 1), statements.slice(1)) : chain([begin], statements);
     this.#begin = undefined;
+    const mayWait = ![begin, ...statements].every((it) => onlyReads(it.sql));
     return this.#streams.start(async (baton) => {
       // A try that was refused may have left its transaction behind.
       await this.#release();
       this.#end = undefined;
       return this.#send(baton, request, (answer) => resultsOf(answer, locks ? 0 : 1, statements.length));
-    });
+    }, mayWait);
   }
 
   /**

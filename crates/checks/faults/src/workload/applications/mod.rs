@@ -201,8 +201,10 @@ fn interpret(text: &str) -> Failure {
     // The serverless driver drops the body of a refusal.
     let bare = ["HTTP error! status: 429", "HTTP error! status: 503"];
     // Tidewell's driver gives codes of its own to a request that it couldn't send, or that got no answer.
-    let is_drivers =
-        ["so nothing was sent", "this request with no answer"].iter().any(|it| text.contains(it));
+    if text.contains("so nothing was sent") {
+        return Failure::local(Failure::NOT_SENT, text);
+    }
+    let is_drivers = text.contains("this request with no answer");
     let code = match codes.into_iter().find(|code| text.contains(code)).filter(|_| !is_drivers) {
         Some(code) => code,
         None if is_drivers || network.iter().chain(&bare).any(|words| text.contains(words)) => {

@@ -36,7 +36,12 @@ async fn it_keeps_its_promises_through_refusals_and_lost_requests() {
     let api = cluster.api();
     api.import("shop", sqlite_file(SCHEMA)).await.unwrap();
     program.env("DATABASE_URL", api.database("shop").url()).env("DATABASE_TOKEN", &api.token);
-    assert!(succeeds(&mut program).await.contains("pass 13"));
+    assert!(succeeds(&mut program).await.contains("pass 18"));
+}
+
+#[tokio::test]
+async fn generated_programs_do_what_they_do_on_a_file() {
+    assert_eq!(run(driver_js().await, "node twins.js", "SELECT 1").await.0, "ok");
 }
 
 #[tokio::test]

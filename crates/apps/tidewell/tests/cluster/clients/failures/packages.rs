@@ -35,9 +35,19 @@ async fn the_python_package_rolls_back_a_first_write_however_it_begins() {
     assert_eq!(outcome, ("ok".into(), "-10,10 2".into()));
 }
 
-/// An open bug. The runtime doesn't say whose error nothing has caught.
 #[tokio::test]
-#[should_panic(expected = "the debit has committed alone")]
 async fn the_javascript_package_commits_nothing_of_a_task_that_throws_unawaited() {
     assert_eq!(in_node("task", TOTAL).await.1, 0, "the debit has committed alone");
+}
+
+#[tokio::test]
+async fn anothers_uncaught_error_fails_no_transaction() {
+    assert_eq!(in_node("bystander", TOTAL).await.1, -10);
+}
+
+/// An open bug. Until the commit, such a task does just what one that ends well does.
+#[tokio::test]
+#[should_panic(expected = "the debit has committed alone")]
+async fn the_javascript_package_commits_nothing_of_a_task_that_throws_after_its_block() {
+    assert_eq!(in_node("lateTask", TOTAL).await.1, 0, "the debit has committed alone");
 }
