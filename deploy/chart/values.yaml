@@ -70,4 +70,4 @@ roles:
     disk: 50Gi
     drainSeconds: 15
     options: []
-    resources: { requests: { cpu: 1, memory: 3Gi } }
+    resources: { requests: { cpu: 1, memory: 6Gi } }

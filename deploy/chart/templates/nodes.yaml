@@ -64,8 +64,8 @@ spec:
               valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
             - name: ZONE
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
-            {{- if eq $role "compute" }}
-            # Pods share a machine, so the cache is sized from what this one has asked for.
+            {{- if has $role (list "compute" "gateway") }}
+            # Pods share a machine, so the node's memory is sized from what this one has asked for.
             - name: TIDEWELL_MEMORY_MB
               valueFrom: { resourceFieldRef: { resource: requests.memory, divisor: 1Mi } }
             {{- end }}

@@ -10,7 +10,7 @@ use std::ops::Range;
 const MARK: Range<usize> = 88..92;
 const WRITER_VERSION: Range<usize> = 96..100;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Digits {
     /// Rounded as by libSQL, and SQLite before 3.47, on x86-64.
     Fifteen,

@@ -65,6 +65,21 @@ pub struct Sent {
     pub bytes: u64,
 }
 
+/// All that a gateway has used for a database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Used {
+    pub database: DatabaseId,
+    /// It pays even if the database has been erased since.
+    pub team: Option<String>,
+    pub usage: Usage,
+}
+
+impl From<Sent> for Used {
+    fn from(Sent { database, team, bytes }: Sent) -> Self {
+        Self { database, team, usage: Usage { bytes_sent: bytes, ..Usage::default() } }
+    }
+}
+
 /// Reads these teams' tabs for the present month.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTabs(pub Vec<String>);

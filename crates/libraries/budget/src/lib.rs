@@ -17,3 +17,4 @@ pub use budget::{Budget, Reservation, Teams, process_memory_bytes};
 pub use config::Config;
 pub use keepers::{Changes, Keepers};
 pub use meter::{Predictor, PrefetchMeter};
+pub use stopwatch::Stopwatch;

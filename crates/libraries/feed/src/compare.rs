@@ -83,7 +83,6 @@ impl Comparison {
                         walk.enter(pages, tree, |it| suspects.has(it) == is_any_suspect).await?;
                     }
                 }
-                tokio::task::consume_budget().await;
             } else {
                 let order = match (old, new) {
                     (Front::End, Front::End) => return Ok(Found::End),

@@ -14,6 +14,7 @@ use serde_json::Value as Json;
 use tidewell_sql_text::{quoted, tokens};
 
 use crate::history::Error;
+use crate::scratch::Conventions;
 use crate::table::{Row, Table};
 use crate::value::Value;
 
@@ -109,19 +110,15 @@ fn refusal(why: impl std::fmt::Display) -> Error {
     Error::Shape(format!("the shape's filter can't be used: {why}"))
 }
 
-/// A database with a table of one row, which has only the columns that are `visible`. `encoding` is as in SQLite's header.
+/// A database with a table of one row, which has only the columns that are `visible`.
 pub fn scratch(
     table: &Table,
     visible: &[usize],
-    encoding: u32,
+    conventions: Conventions,
     deadline: Instant,
 ) -> Result<Connection, Error> {
     let make = || {
-        let mut scratch = Connection::open_in_memory()?;
-        // It decides how texts sort, and what a cast makes of a blob.
-        if encoding > 1 {
-            scratch.pragma_update(None, "encoding", if encoding == 2 { "UTF-16le" } else { "UTF-16be" })?;
-        }
+        let mut scratch = conventions.open()?;
         // Or else `"owner" = $1` would outlast its column, and compare two texts.
         scratch.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
         scratch.progress_handler(16, Some(move || Instant::now() > deadline))?;
@@ -202,10 +199,7 @@ impl<'a> Filter<'a> {
     }
 
     pub fn passes(&mut self, row: &Row<'_>) -> Result<bool, Error> {
-        let length = |&column: &usize| match &row.values[column] {
-            Value::Text(bytes) | Value::Blob(bytes) => bytes.len(),
-            _ => 0,
-        };
+        let length = |&column: &usize| row.values[column].bytes();
         if self.walks * self.columns.iter().map(length).fold(self.constant_bytes, usize::max) > WORK_MAX {
             return Err(refusal(TOO_COSTLY));
         }

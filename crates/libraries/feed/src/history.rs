@@ -15,6 +15,8 @@ pub enum Error {
     /// It doesn't fit its table.
     #[error("{0}")]
     Shape(String),
+    #[error(transparent)]
+    Crowded(#[from] tidewell_transfer::Crowded),
 }
 
 impl Error {
@@ -46,6 +48,15 @@ pub trait History: Sync {
         bytes_max: u32,
     ) -> impl Future<Output = Result<Vec<PastCommit>, Self::Error>> + Send;
 
-    /// Waits until a large row, of this size, may be held in memory.
-    fn make_room(&self, row_bytes: usize) -> impl Future<Output = Result<(), Self::Error>> + Send;
+    /// Is told what the read is about to hold beyond the usual, in all. The read fails if there is no room for that.
+    fn make_room(&self, bytes: usize) -> Result<(), Self::Error>;
+
+    /// Runs work that blocks, on a thread of its own.
+    fn on_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T, Self::Error>> + Send;
+
+    /// Runs work that goes through so many bytes, and can't yield.
+    fn in_one_go<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> T;
 }

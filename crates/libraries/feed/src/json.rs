@@ -9,7 +9,7 @@ use tidewell_core::{Position, Timestamp};
 
 use crate::read::{Change, Sink};
 use crate::table::{Row, Table};
-use crate::value::Value;
+use crate::value::{Value, escaped_bytes};
 
 /// No change is added to an answer of this size.
 pub const BYTES_MAX: usize = 4 << 20;
@@ -104,6 +104,21 @@ impl Sink for Transactions {
         self.json.extend_from_slice(self.time.1.as_bytes());
     }
 
+    fn bytes_for(&self, table: &Table, change: &Change<'_>) -> usize {
+        let bytes = |value: &Value<'_>| {
+            value.as_str().map_or(value.bytes().div_ceil(3) * 4, |text| escaped_bytes(text.as_bytes()))
+        };
+        let rows = change.rows().into_iter().flatten();
+        let key = rows.clone().last().into_iter().flat_map(|row| table.key.iter().map(|&it| &row.values[it]));
+        // The names come in the key and in each row.
+        3 * table.framing_bytes + key.chain(rows.flat_map(|row| &row.values)).map(bytes).sum::<usize>()
+    }
+
+    fn reserve(&mut self, bytes: usize) {
+        // Room to spare is never touched, but outgrowing a long answer would copy it.
+        self.json.reserve_exact(bytes + BYTES_MAX.saturating_sub(self.json.len()));
+    }
+
     fn change(&mut self, table: &Table, change: Change<'_>) {
         self.changes_left -= 1;
         let (op, before, after) = match change {
@@ -120,7 +135,9 @@ impl Sink for Transactions {
         match after.or(before).map(|row| (row, table.rowid_as_key(row))) {
             Some((row, None)) => self.object(r#","key":{"#, table, row, table.key.iter().copied()),
             Some((_, Some(rowid))) => {
-                self.raw(r#","key":{"rowid":"#);
+                // Or it would be the key of the row whose column holds that number.
+                let is_taken = matches!(table.key[..], [only] if table.columns[only].name == "rowid");
+                self.raw(if is_taken { r#","key":{"rowid":null,"_rowid_":"# } else { r#","key":{"rowid":"# });
                 self.value(&Value::Integer(rowid));
                 self.raw("}");
             }

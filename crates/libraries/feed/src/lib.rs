@@ -12,7 +12,8 @@
 //! | `json` | writes changes as clients get them |
 //! | `read` | goes through commits and their tables, and stops at a place from which any reader can go on |
 //! | `compare` | the rows in which two trees differ |
-//! | `schema` | the tables at a position |
+//! | `schema`, `definitions` | the tables at a position, and what SQLite has made of their SQL |
+//! | `scratch` | a connection that works out values as the database does |
 //! | `table`, `walk` | a table's columns and key, and a way through one tree |
 //! | `pages`, `value` | pages at each position, and the values in records |
 //! | `children` | finds a few pages among an interior page's children |
@@ -20,6 +21,7 @@
 
 mod children;
 mod compare;
+mod definitions;
 mod filter;
 mod history;
 mod json;
@@ -27,17 +29,19 @@ mod pages;
 mod read;
 mod rows;
 mod schema;
+mod scratch;
 mod shape;
 mod table;
 mod value;
 mod walk;
 
+pub use definitions::Definitions;
 pub use history::{Error, History};
 pub use json::Transactions;
 pub use pages::Known;
 pub use read::{Change, Place, Sink, Wanted, read};
 pub use rows::Rows;
-pub use schema::Definitions;
+pub use scratch::Conventions;
 pub use shape::{Messages, Selection, Shape, identifiers};
 pub use table::{Row, Table};
 pub use value::Value;

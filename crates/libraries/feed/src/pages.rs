@@ -5,6 +5,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -16,11 +17,21 @@ use crate::history::{Error, History};
 /// For a reader that is given no other limit.
 const HELD_BYTES_MAX: usize = 12 << 20;
 const FETCH_BYTES_MAX: usize = 4 << 20;
+/// A reader lets other tasks run after so long, even if it has all its pages.
+const SLICE: Duration = Duration::from_micros(500);
+/// A larger schema needs room of its own.
+const USUAL_SCHEMA_BYTES_MAX: usize = 1 << 20;
 
 pub struct Pages<'h, H> {
     pub history: &'h H,
     known: &'h mut Known,
     pub fetched_bytes: usize,
+    /// How many it has used up, and when the present one began.
+    pub slices: usize,
+    slice_began: Instant,
+    /// What the largest schemas and records so far have taken, beyond the usual.
+    schema_bytes: usize,
+    record_bytes: usize,
 }
 
 /// What a reader has fetched and made. A reader that goes on from its place, in the same history, can start with that.
@@ -111,7 +122,41 @@ fn index_at(versions: &[Version], at: Position) -> usize {
 
 impl<'h, H: History> Pages<'h, H> {
     pub fn new(history: &'h H, known: &'h mut Known) -> Self {
-        Self { history, known, fetched_bytes: 0 }
+        Self {
+            history,
+            known,
+            fetched_bytes: 0,
+            slices: 0,
+            slice_began: Instant::now(),
+            schema_bytes: 0,
+            record_bytes: 0,
+        }
+    }
+
+    pub async fn share_thread(&mut self) {
+        if self.slice_began.elapsed() >= SLICE {
+            tokio::task::yield_now().await;
+            (self.slices, self.slice_began) = (self.slices + 1, Instant::now());
+        }
+    }
+
+    /// A reader holds a schema as it was before a commit, and as it is after.
+    pub fn make_room_for_schema(&mut self, bytes: usize) -> Result<(), H::Error> {
+        if bytes <= USUAL_SCHEMA_BYTES_MAX.max(self.schema_bytes / 2) {
+            return Ok(());
+        }
+        self.schema_bytes = 2 * bytes.next_multiple_of(USUAL_SCHEMA_BYTES_MAX);
+        self.make_room_for_change(0)
+    }
+
+    /// It holds two of those likewise.
+    pub fn make_room_for_record(&mut self, bytes: usize) -> Result<(), H::Error> {
+        self.record_bytes = self.record_bytes.max(2 * bytes);
+        self.make_room_for_change(0)
+    }
+
+    pub fn make_room_for_change(&self, bytes: usize) -> Result<(), H::Error> {
+        self.history.make_room(self.schema_bytes + self.record_bytes + bytes)
     }
 
     /// The run of commits, and how many of them lead to this position.
@@ -217,6 +262,9 @@ impl<'h, H: History> Pages<'h, H> {
     }
 
     pub fn keep(&mut self, fetched: Fetched) {
+        if !fetched.is_empty() {
+            self.slice_began = Instant::now();
+        }
         for (page, at, image) in fetched {
             self.fetched_bytes += image.len();
             self.hold(page.0, at, image);
@@ -267,6 +315,7 @@ impl<'h, H: History> Pages<'h, H> {
     }
 
     pub async fn get(&mut self, page: u32, at: Position) -> Result<Bytes, H::Error> {
+        self.share_thread().await;
         if let Some(image) = self.held(page, at).filter(|_| self.exists(page, at)) {
             return Ok(image.clone());
         }

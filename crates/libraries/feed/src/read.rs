@@ -9,14 +9,20 @@ use serde::{Deserialize, Serialize};
 use tidewell_core::{PastCommit, Position, Timestamp};
 
 use crate::compare::{Comparison, Found, Suspects, is_tired};
+use crate::definitions::Definitions;
 use crate::history::{Error, History};
 use crate::pages::{Known, Pages};
-use crate::schema::{Definitions, SCHEMA_ROOT, Schema};
+use crate::schema::{SCHEMA_ROOT, Schema};
+use crate::scratch::Conventions;
 use crate::table::{Row, Table};
 use crate::walk::{Entry, Front, Walk};
 
 /// Commits are fetched in runs, which grow from the first of these sizes to the second.
 const RUN_BYTES: [u32; 2] = [256 << 10, 1 << 20];
+/// A reader begins no further commit once it has run for so many slices, which is about a second.
+const SLICES_MAX: usize = 2000;
+/// A change with more needs room of its own.
+const USUAL_CHANGE_BYTES_MAX: usize = 256 << 10;
 
 pub struct Wanted<'a> {
     /// Absent for all of them.
@@ -39,13 +45,29 @@ pub enum Change<'a> {
     Delete(&'a Row<'a>),
 }
 
+impl<'a> Change<'a> {
+    /// Before and after.
+    pub(crate) fn rows(&self) -> [Option<&'a Row<'a>>; 2] {
+        match *self {
+            Self::Drop | Self::Empty => [None, None],
+            Self::Resend(row) | Self::Create(row) => [None, Some(row)],
+            Self::Update { before, after } => [Some(before), Some(after)],
+            Self::Delete(row) => [Some(row), None],
+        }
+    }
+}
+
 /// Hears of a commit only if that has changed something that is wanted.
 pub trait Sink: Send {
-    /// Hears of each wanted table that exists where the read starts. `encoding` is as in SQLite's header.
-    fn start(&mut self, _table: &Arc<Table>, _encoding: u32) {}
+    /// Hears of each wanted table that exists where the read starts.
+    fn start(&mut self, _table: &Arc<Table>, _conventions: Conventions) {}
     fn is_full(&self) -> bool;
     /// A transaction begins, or goes on from an earlier call.
     fn begin(&mut self, position: Position, committed_at: Timestamp);
+    /// The most memory that a large change will take here.
+    fn bytes_for(&self, table: &Table, change: &Change<'_>) -> usize;
+    /// Comes before a large change, with its [bytes](Self::bytes_for).
+    fn reserve(&mut self, _bytes: usize) {}
     fn change(&mut self, table: &Table, change: Change<'_>);
     fn end(&mut self, is_complete: bool);
 }
@@ -134,7 +156,9 @@ pub async fn read<H: History>(
     };
     let mut pages = Pages::new(history, known);
     let mut schema = Arc::new(Schema::at(&mut pages, base, definitions, wanted.tables).await?);
-    schema.tables.iter().for_each(|(_, table)| sink.start(table, schema.header.encoding));
+    schema.tables.iter().for_each(|(_, table)| sink.start(table, schema.conventions));
+    // What the schema has cost must not keep every call from getting further.
+    (pages.fetched_bytes, pages.slices) = (0, 0);
     let mut reader = Reader { pages, sink, place, is_open: false };
     if reader.place.is_in_snapshot() {
         reader.open();
@@ -242,7 +266,7 @@ fn plan<'a>([old, new]: [&'a Schema; 2], suspects: &Suspects) -> Vec<(usize, Wor
 
 impl<H: History, S: Sink> Reader<'_, H, S> {
     fn should_stop(&self) -> bool {
-        self.sink.is_full() || is_tired(&self.pages)
+        self.sink.is_full() || is_tired(&self.pages) || self.pages.slices > SLICES_MAX
     }
 
     fn part(&mut self) -> &mut Part {
@@ -278,13 +302,24 @@ impl<H: History, S: Sink> Reader<'_, H, S> {
     }
 
     /// False if the sink has no room for it.
-    fn give(&mut self, table: &Table, change: Change<'_>) -> bool {
-        let has_room = !self.sink.is_full();
-        if has_room {
-            self.open();
-            self.sink.change(table, change);
+    fn give(&mut self, table: &Table, change: Change<'_>) -> Result<bool, H::Error> {
+        if self.sink.is_full() {
+            return Ok(false);
         }
-        has_room
+        self.open();
+        let bytes = table.framing_bytes + change.rows().into_iter().flatten().map(Row::bytes).sum::<usize>();
+        if bytes <= USUAL_CHANGE_BYTES_MAX {
+            self.sink.change(table, change);
+            return Ok(true);
+        }
+        let Self { pages, sink, .. } = self;
+        pages.history.in_one_go(bytes, || {
+            let bytes = sink.bytes_for(table, &change);
+            pages.make_room_for_change(bytes)?;
+            sink.reserve(bytes);
+            sink.change(table, change);
+            Ok(true)
+        })
     }
 
     /// Reads the rest of the transaction at the place, and gives whether it has got to the end.
@@ -317,13 +352,13 @@ impl<H: History, S: Sink> Reader<'_, H, S> {
         suspects: &Suspects,
     ) -> Result<bool, H::Error> {
         let (table, old_root, root) = match work {
-            Work::Drop(table) => return Ok(self.give(table, Change::Drop)),
+            Work::Drop(table) => return self.give(table, Change::Drop),
             Work::Resend(table, root) => (table, None, root),
             Work::Compare(table, [old_root, root]) => (table, Some(old_root), root),
         };
         let has_removals = old_root.is_some() && !table.is_keyed_by_rowid();
         if self.part().stage == Stage::Start {
-            if old_root.is_none() && !self.give(table, Change::Empty) {
+            if old_root.is_none() && !self.give(table, Change::Empty)? {
                 return Ok(false);
             }
             self.part().stage = if has_removals { Stage::Removals } else { Stage::Rest };
@@ -357,12 +392,12 @@ impl<H: History, S: Sink> Reader<'_, H, S> {
                 Found::Pair(entries) => entries,
             };
             let is_done = match &rows(&entries, &walks, table)? {
-                [None, Some(row)] if old_root.is_none() => self.give(table, Change::Resend(row)),
+                [None, Some(row)] if old_root.is_none() => self.give(table, Change::Resend(row))?,
                 [Some(before), Some(after)] if table.have_one_key(before, after) => {
-                    before.values == after.values || self.give(table, Change::Update { before, after })
+                    before.values == after.values || self.give(table, Change::Update { before, after })?
                 }
-                [_, Some(row)] => self.give(table, Change::Create(row)),
-                [Some(row), None] if !has_removals => self.give(table, Change::Delete(row)),
+                [_, Some(row)] => self.give(table, Change::Create(row))?,
+                [Some(row), None] if !has_removals => self.give(table, Change::Delete(row))?,
                 _ => true,
             };
             if !is_done {
@@ -388,7 +423,7 @@ impl<H: History, S: Sink> Reader<'_, H, S> {
             };
             if let [Some(before), after] = &rows(&entries, walks, table)?
                 && after.as_ref().is_none_or(|after| !table.have_one_key(before, after))
-                && !self.give(table, Change::Delete(before))
+                && !self.give(table, Change::Delete(before))?
             {
                 return Ok(None);
             }

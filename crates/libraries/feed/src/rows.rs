@@ -6,19 +6,21 @@ use tidewell_core::{Position, Timestamp};
 
 use crate::json::BYTES_MAX;
 use crate::read::{Change, Sink};
+use crate::scratch::Conventions;
+use crate::shape::Extent;
 use crate::table::{Row, Table};
 use crate::value::Value;
 
 pub struct Rows {
     /// Absent if there is no such table.
     pub(crate) table: Option<Arc<Table>>,
-    /// As in SQLite's header.
-    pub(crate) encoding: u32,
+    pub(crate) conventions: Conventions,
     pub(crate) changes: Vec<RowChange>,
     /// The table has been dropped or made, or has other columns. The changes are then of no use.
     pub is_redefined: bool,
     /// In memory, and roughly in JSON.
     pub bytes: usize,
+    pub(crate) extent: Extent,
     changes_max: usize,
     pub(crate) snapshot: Option<Position>,
     commit: (Position, Timestamp),
@@ -37,14 +39,20 @@ impl Rows {
         let commit = (Position(0), Timestamp(0));
         Self {
             table: None,
-            encoding: 0,
+            conventions: Conventions::default(),
             changes: Vec::new(),
             is_redefined: false,
             bytes: 0,
+            extent: Extent::default(),
             changes_max,
             snapshot,
             commit,
         }
+    }
+
+    /// How many rows a shape goes through.
+    pub fn count(&self) -> usize {
+        self.changes.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -53,16 +61,15 @@ impl Rows {
 
     fn keep(&mut self, table: &Table, row: &Row<'_>) -> Row<'static> {
         for (column, value) in table.columns.iter().zip(&row.values) {
-            let length = if let Value::Text(bytes) | Value::Blob(bytes) = value { bytes.len() } else { 0 };
-            self.bytes += size_of_val(value) + column.name.len() + length;
+            self.bytes += size_of_val(value) + column.name.len() + value.bytes();
         }
         Row { rowid: row.rowid, values: row.values.iter().map(Value::owned).collect() }
     }
 }
 
 impl Sink for Rows {
-    fn start(&mut self, table: &Arc<Table>, encoding: u32) {
-        (self.table, self.encoding) = (Some(table.clone()), encoding);
+    fn start(&mut self, table: &Arc<Table>, conventions: Conventions) {
+        (self.table, self.conventions) = (Some(table.clone()), conventions);
     }
 
     fn is_full(&self) -> bool {
@@ -73,16 +80,19 @@ impl Sink for Rows {
         self.commit = (position, committed_at);
     }
 
+    fn bytes_for(&self, table: &Table, change: &Change<'_>) -> usize {
+        change.rows().into_iter().flatten().map(|row| table.framing_bytes + row.bytes()).sum()
+    }
+
     fn change(&mut self, table: &Table, change: Change<'_>) {
         let (position, committed_at) = self.commit;
         let rows = match change {
             Change::Empty if self.snapshot == Some(position) => return,
             Change::Resend(row) if self.snapshot == Some(position) => [None, Some(row)],
             Change::Drop | Change::Empty | Change::Resend(_) => return self.is_redefined = true,
-            Change::Create(row) => [None, Some(row)],
-            Change::Update { before, after } => [Some(before), Some(after)],
-            Change::Delete(row) => [Some(row), None],
+            change => change.rows(),
         };
+        self.extent.add(table, rows);
         let rows = rows.map(|row| row.map(|row| self.keep(table, row)));
         self.bytes += size_of::<RowChange>() + table.name.len();
         self.changes.push(RowChange { position, committed_at, rows });

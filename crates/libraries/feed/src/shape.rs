@@ -9,22 +9,24 @@ use std::time::{Duration, Instant};
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_budget::Config;
 use tidewell_core::Timestamp;
 use tidewell_sql_text::{quoted, tokens};
+use tidewell_transfer::{confine, is_abandoned};
 
 use crate::filter::{Condition, Filter, scratch};
 use crate::history::Error;
 use crate::json::PLAIN_INTEGER_MAX;
 use crate::rows::{RowChange, Rows};
 use crate::table::{Column, Row, Table};
-use crate::value::Value;
+use crate::value::{Value, escaped_bytes};
 
 /// For the filters of one answer.
 const TIME_MAX: Duration = Duration::from_secs(10);
 /// A filter that goes through fewer bytes takes about as long as reading a full answer's rows, at most.
 const CHEAP_WORK_MAX: usize = 1 << 27;
 const MEMORY_BYTES_MAX: u64 = 64 << 20;
+/// A value that isn't plain text is held as a text, and as JSON, whose buffer is copied as it grows.
+const COPIES_OF_A_VALUE: usize = 3;
 
 /// Some rows and columns of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,6 +57,40 @@ pub struct Messages<T = Vec<u8>> {
     pub json: Result<T, Error>,
     /// The columns' types, in JSON that has only ASCII.
     pub schema: String,
+}
+
+/// The most bytes that any shape's messages take for some changes.
+#[derive(Default)]
+pub(crate) struct Extent {
+    messages: usize,
+    /// What whole rows add to those.
+    old_values: usize,
+    /// The largest value that is copied on its way there.
+    copied: usize,
+}
+
+impl Extent {
+    pub fn add(&mut self, table: &Table, [before, after]: [Option<&Row<'_>>; 2]) {
+        let mut bytes_of = |row: &Row<'_>| {
+            let mut bytes = table.framing_bytes;
+            for (number, value) in row.values.iter().enumerate().filter(|it| it.1.bytes() > 0) {
+                let (is_plain, is_key) = (is_text(&table.columns[number]), table.key.contains(&number));
+                let once = value.as_str().map_or(2 * value.bytes(), |text| escaped_bytes(text.as_bytes()));
+                // A second round of escapes, as in a key or in JSON's text, doubles what the first has added, and adds as much.
+                let twice = if value.as_str().is_some() { 3 * once - 2 * value.bytes() } else { once };
+                bytes += if is_plain { once } else { twice } + usize::from(is_key) * twice;
+                if is_key || !is_plain || value.as_str().is_none() {
+                    self.copied = self.copied.max(twice);
+                }
+            }
+            bytes
+        };
+        let (message, old) =
+            (after.or(before).map_or(0, &mut bytes_of), after.and(before).map_or(0, bytes_of));
+        // A row that leaves a shape is sent as it was.
+        self.messages += message.max(old);
+        self.old_values += message.min(old);
+    }
 }
 
 /// Names that may each be in quotes, with a separator between them.
@@ -98,14 +134,22 @@ impl Shape {
         self.asked.condition().is_some_and(|it| it.work(count, rows.bytes) > CHEAP_WORK_MAX)
     }
 
+    fn json_bytes_max(&self, Rows { extent, .. }: &Rows) -> usize {
+        extent.messages + usize::from(self.has_whole_rows) * extent.old_values
+    }
+
+    /// The most memory that its [messages](Self::messages) take while they are made, beside SQLite's.
+    pub fn bytes_for(&self, rows: &Rows) -> usize {
+        self.json_bytes_max(rows) + COPIES_OF_A_VALUE * rows.extent.copied
+    }
+
     /// It blocks.
     pub fn messages(&self, rows: &Rows) -> Messages {
         let (mut first_at, mut schema) = (None, String::new());
         // SQLite holds a row a few times over.
-        let database_memory_bytes_max = MEMORY_BYTES_MAX + 4 * rows.bytes as u64;
-        let limits =
-            Config { database_memory_bytes_max, statement_time_max: Duration::MAX, ..Config::new("") };
-        let json = limits.confine(|| self.write(rows, &mut first_at, &mut schema));
+        let bytes_max = MEMORY_BYTES_MAX + 4 * rows.bytes as u64;
+        let json = confine(bytes_max, || self.write(rows, &mut first_at, &mut schema));
+        let json = json.unwrap_or_else(|crowded| Err(crowded.into()));
         Messages { first_at, json, schema }
     }
 
@@ -126,7 +170,7 @@ impl Shape {
         let columns = self.asked.columns_among(table, &allowed)?;
         *schema = schema_of(table, &columns);
         let open = |selection: &Selection, visible| {
-            selection.filter.as_ref().map(|_| scratch(table, visible, rows.encoding, deadline))
+            selection.filter.as_ref().map(|_| scratch(table, visible, rows.conventions, deadline))
         };
         let mut scratches =
             [open(&self.allowed, &all).transpose()?, open(&self.asked, &allowed).transpose()?];
@@ -137,9 +181,13 @@ impl Shape {
                 .push(filter.map(|(scratch, condition)| Filter::new(scratch, table, condition)).transpose()?);
         }
         let prefix = format!("\"public\".{}", quoted(&table.name));
-        let mut writer =
-            Writer { json: Vec::new(), table, columns, prefix, has_whole_rows: self.has_whole_rows };
+        // What stays unused is never touched.
+        let json = Vec::with_capacity(self.json_bytes_max(rows));
+        let mut writer = Writer { json, table, columns, prefix, has_whole_rows: self.has_whole_rows };
         for change in &rows.changes {
+            if is_abandoned() {
+                break;
+            }
             let mut pair = change.rows.each_ref().map(Option::as_ref);
             for (number, filter) in filters.iter_mut().enumerate() {
                 let narrowed = filter.as_mut().map_or(Ok(()), |filter| narrow(&mut pair, filter));
@@ -195,7 +243,9 @@ fn text_of<'a>(value: &'a Value<'_>) -> Option<(Cow<'a, str>, bool)> {
         },
         Value::Text(ref bytes) if let Ok(text) = str::from_utf8(bytes) => (text.into(), false),
         Value::Text(ref bytes) | Value::Blob(ref bytes) => {
-            (format!("\\x{}", HEXLOWER.encode(bytes)).into(), false)
+            let mut text = String::from("\\x");
+            HEXLOWER.encode_append(bytes, &mut text);
+            (text.into(), false)
         }
     })
 }
@@ -277,7 +327,7 @@ impl Writer<'_> {
             self.json.push(b':');
             match text_of(&row.values[column]) {
                 Some((text, false)) if !is_text(&table.columns[column]) => {
-                    self.plain(json!(text).to_string())
+                    self.plain(serde_json::to_string(&text).expect("it is written to memory"))
                 }
                 text => self.plain(text.map(|it| it.0)),
             }

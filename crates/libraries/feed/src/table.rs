@@ -1,13 +1,18 @@
 //! A table's columns and key, as SQLite reads them from its definition.
 
 use std::cmp::Ordering;
+use std::collections::hash_map::{Entry, HashMap};
 
-use rusqlite::Connection;
 use rusqlite::types::ValueRef;
+use rusqlite::{Connection, ffi};
 use tidewell_sqlite_file::Header;
 
 use crate::history::Error;
-use crate::value::{Collation, Value, values};
+use crate::scratch::Conventions;
+use crate::value::{Collation, Value, escaped_bytes, values};
+
+/// For the quotes and commas around a name and its value, and for a number or a blob's type.
+const FRAMING_BYTES_A_NAME: usize = 64;
 
 /// Two that are equal read every record alike.
 #[derive(Debug, PartialEq, Eq)]
@@ -19,6 +24,8 @@ pub struct Table {
     pub key: Vec<usize>,
     /// For a table without rowids: how each of a record's first fields sorts, and whether it descends.
     order: Vec<(Collation, bool)>,
+    /// The most that a row takes in JSON beside its values.
+    pub(crate) framing_bytes: usize,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -38,9 +45,16 @@ pub struct Row<'a> {
     pub values: Vec<Value<'a>>,
 }
 
+impl Row<'_> {
+    /// Those of its texts and blobs.
+    pub(crate) fn bytes(&self) -> usize {
+        self.values.iter().map(Value::bytes).sum()
+    }
+}
+
 impl Table {
     /// `schema` has the table's definition loaded.
-    pub(crate) fn load(schema: &Connection, name: &str) -> rusqlite::Result<Self> {
+    pub(crate) fn load(schema: &Connection, name: &str, defaults: &mut Defaults) -> rusqlite::Result<Self> {
         let (mut stored, mut order, mut has_key_index) = (Vec::new(), Vec::new(), false);
         schema.pragma(None, "index_xinfo", name, |row| {
             stored.push(row.get::<_, i64>("cid")?);
@@ -72,13 +86,27 @@ impl Table {
                     field: (in_key == 0 || has_key_index).then_some(field),
                     affinity,
                     collation: Collation::named(&collation.to_string_lossy()),
-                    default: default.map_or(Ok(Value::Null), |default| implied(affinity, &default))?,
+                    default: default
+                        .map_or(Ok(Value::Null), |default| defaults.implied(affinity, default))?,
                 });
             }
             Ok(())
         })?;
         key.sort_unstable();
-        Ok(Self { name: name.into(), columns, key: key.into_iter().map(|it| it.1).collect(), order })
+        let framing = |name: &str| escaped_bytes(name.as_bytes()) + FRAMING_BYTES_A_NAME;
+        let framing_bytes = 2 * framing(name) + columns.iter().map(|it| framing(&it.name)).sum::<usize>();
+        Ok(Self {
+            name: name.into(),
+            columns,
+            key: key.into_iter().map(|it| it.1).collect(),
+            order,
+            framing_bytes,
+        })
+    }
+
+    /// About what it takes in memory, if this is its definition.
+    pub(crate) fn bytes(&self, sql: &str) -> usize {
+        256 + sql.len() + size_of_val(&self.columns[..])
     }
 
     /// Whether a row's key is just its rowid. Any other key can pass from one place in the tree to another.
@@ -148,9 +176,34 @@ fn affinity(declared: &str, is_strict: bool) -> &'static str {
     }
 }
 
+/// Remembers the values of defaults, since each takes a connection to find and most recur.
+pub(crate) struct Defaults {
+    conventions: Conventions,
+    known: HashMap<(&'static str, String), Value<'static>>,
+}
+
+impl Defaults {
+    pub fn new(conventions: Conventions) -> Self {
+        Self { conventions, known: HashMap::new() }
+    }
+
+    fn implied(&mut self, affinity: &'static str, default: String) -> rusqlite::Result<Value<'static>> {
+        if tidewell_transfer::is_abandoned() {
+            return Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_INTERRUPT), None));
+        }
+        Ok(match self.known.entry((affinity, default)) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                let value = implied(self.conventions, affinity, &new.key().1)?;
+                new.insert(value).clone()
+            }
+        })
+    }
+}
+
 /// What SQLite reads for a column with this default, in a row that lacks it.
-fn implied(affinity: &str, default: &str) -> rusqlite::Result<Value<'static>> {
-    let scratch = Connection::open_in_memory()?;
+fn implied(conventions: Conventions, affinity: &str, default: &str) -> rusqlite::Result<Value<'static>> {
+    let scratch = conventions.open()?;
     scratch.execute_batch("CREATE TABLE t (a); INSERT INTO t VALUES (0)")?;
     // SQLite lists a default without its brackets. One that it can't add to existing rows is in every record.
     let add = |default: &str| {

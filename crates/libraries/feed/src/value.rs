@@ -37,6 +37,16 @@ pub fn values(record: &[u8]) -> Result<Vec<Value<'_>>, Error> {
     parse().ok_or_else(|| Error::Damaged("it has a malformed row".into()))
 }
 
+/// The most that a text takes in a string of JSON.
+pub fn escaped_bytes(text: &[u8]) -> usize {
+    let bytes = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 2,
+        ..b' ' => 6,
+        _ => 1,
+    };
+    text.iter().map(bytes).sum()
+}
+
 impl<'a> Value<'a> {
     fn new(kind: u64, bytes: &'a [u8]) -> Self {
         let number = |sign| bytes.iter().fold(sign, |value: i64, &byte| value << 8 | i64::from(byte));
@@ -48,6 +58,16 @@ impl<'a> Value<'a> {
             _ if kind.is_multiple_of(2) => Self::Blob(bytes.into()),
             _ => Self::Text(bytes.into()),
         }
+    }
+
+    /// Those of a text or a blob.
+    pub(crate) fn bytes(&self) -> usize {
+        if let Self::Text(bytes) | Self::Blob(bytes) = self { bytes.len() } else { 0 }
+    }
+
+    /// Its text, unless it is none, or isn't UTF-8.
+    pub(crate) fn as_str(&self) -> Option<&str> {
+        if let Self::Text(bytes) = self { str::from_utf8(bytes).ok() } else { None }
     }
 
     pub(crate) fn borrowed(&self) -> Value<'_> {

@@ -206,7 +206,12 @@ impl Walk {
             return Ok(Entry { rowid, record: frame.image.slice_ref(payload.local) });
         }
         if total_bytes > USUAL_ROW_BYTES_MAX {
-            pages.history.make_room(total_bytes).await?;
+            // Texts in UTF-16 are held again in UTF-8, and once more on their way there.
+            pages.make_room_for_record(if self.header.encoding > 1 {
+                3 * total_bytes
+            } else {
+                total_bytes
+            })?;
         }
         let (mut record, mut next) = (Vec::with_capacity(total_bytes), payload.first_overflow);
         record.extend_from_slice(payload.local);

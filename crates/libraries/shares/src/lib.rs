@@ -2,6 +2,7 @@
 //!
 //! [`Shares`] is the resource, a [`Share`] is one team's account of it, and a [`Permit`] is an amount that stays counted
 //! until it is dropped. Finding a team's share takes a lock. Counting takes none, so whoever counts often keeps the share.
+//! A pool may be [a part](Shares::part) of another, and what it gives out then counts in both.
 //! A team that holds nothing, and whose share nobody keeps, costs nothing.
 
 #[cfg(test)]
@@ -38,6 +39,8 @@ pub enum Full {
 struct Pool {
     room: Room,
     team_max: usize,
+    /// What it is a part of, and how much of that each of its own units takes.
+    whole: Option<(Shares, usize)>,
     accounts: Mutex<FxHashMap<TeamId, Weak<Account>>>,
 }
 
@@ -46,6 +49,8 @@ struct Account {
     pool: Arc<Pool>,
     /// Absent if the pool doesn't list it.
     team: Option<TeamId>,
+    /// The same team's share of the whole, and what each unit takes of that.
+    whole: Option<(Share, usize)>,
 }
 
 struct Room {
@@ -91,6 +96,29 @@ impl Room {
     }
 }
 
+/// What has been taken towards a permit. It goes back if the rest is refused, or its taker stops waiting.
+struct Taken<'a> {
+    share: &'a Share,
+    amount: usize,
+    /// How many of the share's rooms have given it.
+    rooms: usize,
+}
+
+impl Taken<'_> {
+    fn into_permit(mut self) -> Permit {
+        self.rooms = 0;
+        Permit { share: self.share.clone(), amount: self.amount }
+    }
+}
+
+impl Drop for Taken<'_> {
+    fn drop(&mut self) {
+        for (room, amount, _) in self.share.rooms(self.amount).take(self.rooms) {
+            room.add(-amount.cast_signed());
+        }
+    }
+}
+
 /// With no limits, for a resource whose users have a rule of their own.
 impl Default for Shares {
     fn default() -> Self {
@@ -100,7 +128,20 @@ impl Default for Shares {
 
 impl Shares {
     pub fn new(all_max: usize, team_max: usize) -> Self {
-        Self(Arc::new(Pool { room: Room::new(all_max), team_max, accounts: Mutex::default() }))
+        Self::within(None, all_max, team_max)
+    }
+
+    /// A pool with limits of its own, each of whose units also takes `weight` of this one.
+    pub fn part(&self, all_max: usize, team_max: usize, weight: usize) -> Self {
+        Self::within(Some((self.clone(), weight)), all_max, team_max)
+    }
+
+    fn within(whole: Option<(Self, usize)>, all_max: usize, team_max: usize) -> Self {
+        Self(Arc::new(Pool { room: Room::new(all_max), team_max, whole, accounts: Mutex::default() }))
+    }
+
+    pub fn team_max(&self) -> usize {
+        self.0.team_max
     }
 
     pub fn of(&self, team: TeamId) -> Share {
@@ -122,7 +163,9 @@ impl Shares {
     }
 
     fn open(&self, team: Option<TeamId>, max: usize) -> Share {
-        Share(Arc::new(Account { room: Room::new(max), pool: self.0.clone(), team }))
+        let share_of = |whole: &Self| team.map_or_else(|| whole.apart(), |team| whole.of(team));
+        let whole = self.0.whole.as_ref().map(|(whole, weight)| (share_of(whole), *weight));
+        Share(Arc::new(Account { room: Room::new(max), pool: self.0.clone(), team, whole }))
     }
 
     /// By all teams.
@@ -159,26 +202,33 @@ impl Share {
 
     /// Takes an amount if the limits allow that now. It doesn't give way to those who wait.
     pub fn try_take(&self, amount: usize) -> Result<Permit, Full> {
-        let Account { room, pool, .. } = &*self.0;
-        if !room.try_take(amount) {
-            return Err(Full::Team);
+        let mut taken = Taken { share: self, amount, rooms: 0 };
+        for (room, amount, full) in self.rooms(amount) {
+            room.try_take(amount).then_some(()).ok_or(full)?;
+            taken.rooms += 1;
         }
-        if !pool.room.try_take(amount) {
-            room.add(-amount.cast_signed());
-            return Err(Full::All);
-        }
-        Ok(Permit { share: self.clone(), amount })
+        Ok(taken.into_permit())
     }
 
     /// Waits in order of arrival, first within the team and then among all. So a team's backlog waits behind itself.
     /// An amount beyond a limit waits for ever.
     pub async fn take(&self, amount: usize) -> Permit {
-        let Account { room, pool, .. } = &*self.0;
-        room.take(amount).await;
-        let if_abandoned = scopeguard::guard((), |()| _ = room.add(-amount.cast_signed()));
-        pool.room.take(amount).await;
-        scopeguard::ScopeGuard::into_inner(if_abandoned);
-        Permit { share: self.clone(), amount }
+        let mut taken = Taken { share: self, amount, rooms: 0 };
+        for (room, amount, _) in self.rooms(amount) {
+            room.take(amount).await;
+            taken.rooms += 1;
+        }
+        taken.into_permit()
+    }
+
+    /// Each room in which an amount counts, with what it takes there.
+    fn rooms(&self, amount: usize) -> impl Iterator<Item = (&Room, usize, Full)> {
+        let shares = std::iter::successors(Some((self, amount)), |(share, amount)| {
+            share.0.whole.as_ref().map(|(whole, weight)| (whole, amount * weight))
+        });
+        shares.flat_map(|(Self(it), amount)| {
+            [(&it.room, amount, Full::Team), (&it.pool.room, amount, Full::All)]
+        })
     }
 
     /// Takes an amount whatever the limits.
@@ -190,6 +240,9 @@ impl Share {
     /// The same with no permit, for an allocator. The caller gives back what it has counted, as a negative amount.
     /// Gives what the team held before.
     pub fn add(&self, amount: isize) -> usize {
+        if let Some((whole, weight)) = &self.0.whole {
+            whole.add(amount * weight.cast_signed());
+        }
         self.0.pool.room.add(amount);
         self.0.room.add(amount)
     }
@@ -209,6 +262,12 @@ impl Permit {
         if amount < self.amount {
             self.share.add(-(std::mem::replace(&mut self.amount, amount) - amount).cast_signed());
         }
+    }
+
+    /// Takes what it lacks of `amount`, if the limits allow that now.
+    pub fn try_grow_to(&mut self, amount: usize) -> bool {
+        amount <= self.amount
+            || self.share.try_take(amount - self.amount).is_ok_and(|mut more| self.absorb(&mut more))
     }
 
     /// Moves another permit's amount into this one, if both are of one share.

@@ -73,3 +73,20 @@ fn threads_that_contend_keep_to_the_limits_and_all_finish() {
     });
     assert!(shares.held() == 0 && shares.0.accounts.lock().is_empty());
 }
+
+#[test]
+fn parts_together_hold_no_more_than_their_whole() {
+    let whole = Shares::new(100, 60);
+    let (turns, bytes) = (whole.part(8, 4, 10), whole.part(90, 50, 1));
+    let [red, blue] = ["red", "blue"].map(TeamId::of);
+    let turn = turns.of(red).try_take(4).unwrap();
+    assert_eq!(bytes.of(red).try_take(21).err(), Some(Full::Team));
+    let mut held = bytes.of(red).try_take(20).unwrap();
+    assert_eq!(bytes.of(blue).try_take(41).err(), Some(Full::All));
+    assert!(!held.try_grow_to(21));
+    drop(turn);
+    assert!(held.try_grow_to(50));
+    assert_eq!([whole.held(), turns.held(), bytes.held()], [50, 0, 50]);
+    drop(held);
+    assert_eq!([whole.held(), bytes.held()], [0, 0]);
+}

@@ -10,5 +10,14 @@ pub enum Error {
     #[error("the upload broke off: {0}")]
     Body(std::io::Error),
     #[error(transparent)]
+    Crowded(#[from] crate::Crowded),
+    #[error(transparent)]
     Layers(#[from] tidewell_layer_format::Error),
+}
+
+impl Error {
+    /// Nobody is left to read it.
+    pub(crate) fn abandoned() -> Self {
+        tidewell_layer_format::Error::Unavailable("the caller has gone".into()).into()
+    }
 }

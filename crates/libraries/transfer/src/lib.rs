@@ -8,6 +8,7 @@ mod error;
 mod export;
 mod file;
 mod import;
+mod job;
 mod local_copy;
 mod spooled;
 mod survey;
@@ -16,10 +17,11 @@ mod threads;
 pub use error::Error;
 pub use export::{Export, check, export};
 pub use file::{
-    LIBSQLS_VECTOR_TABLE, ReadPages, SchemaRow, Tables, VECTOR_INDEX_MARK, Verified, content_option,
+    LIBSQLS_VECTOR_TABLE, ReadPages, SchemaRow, Tables, VECTOR_INDEX_MARK, Verified, index_option,
     misread_column, misread_column_in, misread_column_in_spool, note_reader, take_reader, with_schema,
 };
 pub use import::{Imported, InWalMode, import};
+pub use job::{Crowded, Job, confine, is_abandoned};
 pub use local_copy::{Keeper, LocalCopy, Places};
 pub use survey::survey;
-pub use threads::start_threads;
+pub use threads::{start_threads, work_alone};

@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
-use tidewell_sqlite::crash::carry_blame;
 use tokio::runtime::Handle;
 
 use crate::Error;
+use crate::job::{abandonment, carry};
 
 /// Spools are compressed and checked on this many threads at most, however many transfers are under way.
 pub(crate) const THREADS_MAX: usize = 8;
@@ -25,23 +25,25 @@ pub fn start_threads() {
 /// Runs CPU-bound work on the transfers' own threads, so that it holds up no request.
 pub(crate) async fn work<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
     let (reply, result) = tokio::sync::oneshot::channel();
-    POOL.spawn(carry_blame(move || _ = reply.send(job())));
+    POOL.spawn(carry(move || _ = reply.send(job())));
     result.await.expect("a job doesn't panic")
 }
 
 /// Runs work whose length a tenant decides on a thread of its own, so that it holds up no other transfer.
-pub(crate) async fn work_alone<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(carry_blame(job)).await.expect("a job doesn't panic")
+pub async fn work_alone<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(carry(job)).await.expect("a job doesn't panic")
 }
 
 /// For the parts of such work that the transfers' threads can share.
 pub(crate) fn in_parallel<T: Send>(job: impl FnOnce() -> T + Send) -> T {
-    POOL.install(carry_blame(job))
+    POOL.install(carry(job))
 }
 
-/// On a thread of its own, since one tenant's SQL must not hold up the others' transfers.
+/// On a thread of its own, since one tenant's SQL must not hold up the others' transfers. It stops if its caller goes.
 pub(crate) async fn run_sql<T: Send + 'static>(
     sql: impl Future<Output = Result<T, Error>> + Send + 'static,
 ) -> Result<T, Error> {
+    let sql =
+        async { abandonment().run_until_cancelled(sql).await.unwrap_or_else(|| Err(Error::abandoned())) };
     work_alone(move || Handle::current().block_on(sql)).await
 }

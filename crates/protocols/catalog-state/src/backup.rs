@@ -30,7 +30,9 @@ pub fn is_news(op: &Op) -> bool {
         // A rebuild must know which log disks to read, and which have left.
         Op::Node { info, .. } => info.role == Role::Log,
         Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
-        Op::UsageMoved(_) | Op::Admit(..) | Op::Command(Command::CountSent { .. }) => false,
+        Op::UsageMoved(_)
+        | Op::Admit(..)
+        | Op::Command(Command::CountSent { .. } | Command::CountUsed { .. }) => false,
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
         _ => true,

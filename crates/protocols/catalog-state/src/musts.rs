@@ -144,6 +144,7 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::RemoveReplica { .. }
         | Command::Meter { .. }
         | Command::CountSent { .. }
+        | Command::CountUsed { .. }
         | Command::Allot { .. }
         | Command::Reserve { .. }
         | Command::ReserveExactly { .. }

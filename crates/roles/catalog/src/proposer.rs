@@ -114,6 +114,7 @@ fn lane(op: &Op) -> Lane {
         | Command::Configure { .. }
         | Command::Meter { .. }
         | Command::CountSent { .. }
+        | Command::CountUsed { .. }
         | Command::NoteKeysOff { .. }
         | Command::RaiseFramesFrom { .. }
         | Command::ChangeStops { .. }

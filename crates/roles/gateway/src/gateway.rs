@@ -14,6 +14,8 @@ use tokio_util::task::TaskTracker;
 
 use crate::auth::Authority;
 use crate::body::Bodies;
+use crate::crashes::Crashes;
+use crate::memory::Memory;
 use crate::meter::Meter;
 use crate::metrics::Metrics;
 use crate::options::Options;
@@ -27,6 +29,8 @@ pub struct Gateway {
     pub options: Options,
     pub authority: Authority,
     pub batons: BatonKey,
+    pub memory: Memory,
+    pub crashes: Crashes,
     pub bodies: Bodies,
     pub routes: Arc<Routes>,
     pub peers: Arc<Peers>,
@@ -61,13 +65,16 @@ pub async fn is_0_4(node: &Node) -> crate::failure::Result<bool> {
 impl Gateway {
     pub fn new(node: Arc<Node>, options: Options) -> anyhow::Result<Arc<Self>> {
         let metrics = Arc::new(Metrics::new(&node.metrics));
+        let memory = Memory::new(options.memory_mb);
         Ok(Arc::new(Self {
+            crashes: Crashes::watch(&node.args.data_dir)?,
             authority: Authority::new(&node, &options),
             batons: node.credentials.batons(),
-            bodies: Bodies::new(Duration::from_millis(options.client_stall_ms)),
+            bodies: Bodies::new(&memory, Duration::from_millis(options.client_stall_ms)),
             routes: Routes::new(node.clone(), &options, metrics.clone()),
             peers: Peers::new(node.clone(), metrics.clone()),
-            transfers: Transfers::new(&node)?,
+            transfers: Transfers::new(&node, &memory)?,
+            memory,
 
             departures: Default::default(),
             recorder: Recorder::start(node.catalog.clone()),

@@ -3,16 +3,19 @@
 //! `server` accepts connections and sorts requests. `sql` speaks the libSQL protocol, `api` the management calls,
 //! and `console` serves the web pages. `auth` turns a token into a `grant`. `routing` finds a database's compute and
 //! queues wakes, and `deliver` decides what may be sent again after a failure. All of them share a `gateway`.
+//! `memory` divides its budget, and `work` runs whatever reads a tenant's pages.
 
 mod api;
 mod auth;
 mod body;
 mod console;
+mod crashes;
 mod deliver;
 mod departures;
 mod failure;
 mod gateway;
 mod grant;
+mod memory;
 mod meter;
 mod metrics;
 mod names;
@@ -26,6 +29,7 @@ mod server;
 mod sharing;
 mod sql;
 mod transfers;
+mod work;
 
 use std::time::Duration;
 

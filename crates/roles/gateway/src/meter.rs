@@ -1,11 +1,12 @@
-//! Counts the bytes that no compute can: those of exports, dumps, syncs and changed rows, and of translated SQL answers.
+//! Counts what no compute can: the bytes of exports, dumps, syncs, changed rows and translated SQL answers, the CPU of the
+//! gateway's own [work](crate::work) for a database, and the rows that shapes go through.
 //!
 //! A compute counts the JSON that the gateway only passes on, so that the usual request costs the catalog nothing more.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -14,8 +15,9 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tidewell_core::DatabaseId;
 use tidewell_node::Node;
-use tidewell_wire::budget::{ReadAllowances, Sent};
+use tidewell_wire::budget::{ReadAllowances, Sent, Used};
 use tidewell_wire::catalog::{Answer, Command};
+use tidewell_wire::row::Usage;
 use tidewell_wire::version::Version;
 use tokio::time::{Instant, sleep};
 
@@ -37,16 +39,56 @@ pub struct Meter {
 struct Tally {
     database: DatabaseId,
     team: Option<String>,
-    unreported: AtomicU64,
+    /// These three have yet to be reported.
+    bytes: AtomicU64,
+    rows: AtomicU64,
+    cpu_us: AtomicU64,
+}
+
+impl Tally {
+    fn is_empty(&self) -> bool {
+        [&self.bytes, &self.rows, &self.cpu_us].iter().all(|it| it.load(Relaxed) == 0)
+    }
 }
 
 /// Where a request or a socket counts what it sends, once its database is known.
 #[derive(Default)]
-pub struct Till(Mutex<Option<Arc<Tally>>>);
+pub struct Till {
+    tally: Arc<Mutex<Option<Arc<Tally>>>>,
+    is_waived: AtomicBool,
+}
 
 impl Till {
+    /// One for the same database, for requests that run beside this one's.
+    pub fn beside(&self) -> Self {
+        Self { tally: self.tally.clone(), is_waived: false.into() }
+    }
+
+    /// A refusal costs nothing. Aiming the till ends the waiver.
+    pub fn set_waived(&self, is_waived: bool) {
+        self.is_waived.store(is_waived, Relaxed);
+    }
+
+    pub fn is_waived(&self) -> bool {
+        self.is_waived.load(Relaxed)
+    }
+
+    fn add(&self, figure: fn(&Tally) -> &AtomicU64, amount: u64) {
+        if let Some(tally) = self.tally.lock().as_ref().filter(|_| !self.is_waived()) {
+            figure(tally).fetch_add(amount, Relaxed);
+        }
+    }
+
     pub fn count(&self, bytes: usize) {
-        self.0.lock().as_ref().inspect(|tally| _ = tally.unreported.fetch_add(bytes as u64, Relaxed));
+        self.add(|tally| &tally.bytes, bytes as u64);
+    }
+
+    pub fn count_rows(&self, rows: usize) {
+        self.add(|tally| &tally.rows, rows as u64);
+    }
+
+    pub fn count_cpu(&self, time: Duration) {
+        self.add(|tally| &tally.cpu_us, time.as_micros() as u64);
     }
 
     /// A body that streams counts only as far as its client takes it.
@@ -73,7 +115,7 @@ impl Meter {
             loop {
                 sleep(LOOK_EVERY).await;
                 if let Err(error) = reporter.report_what_is_due().await {
-                    tracing::debug!(%error, "can't report the bytes sent");
+                    tracing::debug!(%error, "can't report usage");
                 }
             }
         });
@@ -82,11 +124,13 @@ impl Meter {
 
     /// Has the till count for this database from now on. Gives false if the cluster's version counts no bytes yet.
     pub fn aim(&self, till: &Till, database: DatabaseId, team: Option<&str>) -> bool {
-        let mut aimed = till.0.lock();
+        till.set_waived(false);
+        let mut aimed = till.tally.lock();
         if aimed.as_ref().is_none_or(|tally| tally.database != database)
             && self.node.versions().may_use(Version::RELEASE_0_4)
         {
-            let new = || Tally { database, team: team.map(Into::into), unreported: 0.into() };
+            let (bytes, rows, cpu_us) = Default::default();
+            let new = || Tally { database, team: team.map(Into::into), bytes, rows, cpu_us };
             let mut tallies = self.tallies.lock();
             *aimed =
                 Some(tallies.entry(database).or_insert_with(|| (new().into(), Instant::now())).0.clone());
@@ -98,11 +142,12 @@ impl Meter {
         let (mut due, mut others) = (Vec::new(), Vec::new());
         self.tallies.lock().retain(|database, (tally, since)| {
             // In this order, since only a holder can add to it.
-            let (is_held, bytes) = (Arc::get_mut(tally).is_none(), tally.unreported.load(Relaxed));
+            let (is_held, is_empty) = (Arc::get_mut(tally).is_none(), tally.is_empty());
+            let bytes = tally.bytes.load(Relaxed);
             let list =
                 if bytes >= MUCH_BYTES || since.elapsed() >= WAIT_MAX { &mut due } else { &mut others };
-            list.extend((bytes > 0).then_some(*database));
-            is_held || bytes > 0
+            list.extend((!is_empty).then_some(*database));
+            is_held || !is_empty
         });
         for some in others.chunks(DATABASES_PER_CALL) {
             let allowances = self.node.catalog.call(&ReadAllowances(some.to_vec())).await?;
@@ -111,7 +156,7 @@ impl Meter {
         self.report(&due).await
     }
 
-    /// Whether the catalog may lack some of this database's bytes.
+    /// Whether the catalog may lack some of this database's usage.
     pub fn has_counted(&self, database: DatabaseId) -> bool {
         let is_reporting = self.last.try_lock().map_or(true, |last| last.1.is_some());
         is_reporting || self.tallies.lock().contains_key(&database)
@@ -131,19 +176,30 @@ impl Meter {
                 last.1 = None;
             }
             let Some(some) = chunks.next() else { return Ok(()) };
-            let sent = Vec::from_iter(some.iter().filter_map(|database| self.take(*database)));
-            if !sent.is_empty() {
+            let used = Vec::from_iter(some.iter().filter_map(|database| self.take(*database)));
+            if !used.is_empty() {
                 let number = last.0 + 1;
-                *last = (number, Some(Command::CountSent { run: self.run, number, sent }));
+                *last = (number, Some(self.command(number, used)));
             }
         }
     }
 
-    fn take(&self, database: DatabaseId) -> Option<Sent> {
+    /// A catalog of 0.4.0 can count only bytes.
+    fn command(&self, number: u64, used: Vec<Used>) -> Command {
+        if self.node.versions().may_use(Version::RELEASE_0_5) {
+            return Command::CountUsed { run: self.run, number, used };
+        }
+        let sent = |Used { database, team, usage }| Sent { database, team, bytes: usage.bytes_sent };
+        Command::CountSent { run: self.run, number, sent: used.into_iter().map(sent).collect() }
+    }
+
+    fn take(&self, database: DatabaseId) -> Option<Used> {
         let mut tallies = self.tallies.lock();
         let (tally, since) = tallies.get_mut(&database)?;
         *since = Instant::now();
-        let bytes = tally.unreported.swap(0, Relaxed);
-        (bytes > 0).then(|| Sent { database, team: tally.team.clone(), bytes })
+        let [bytes_sent, rows_read, cpu_us] =
+            [&tally.bytes, &tally.rows, &tally.cpu_us].map(|it| it.swap(0, Relaxed));
+        let usage = Usage { bytes_sent, rows_read, cpu_us, ..Usage::default() };
+        (usage != Usage::default()).then(|| Used { database, team: tally.team.clone(), usage })
     }
 }

@@ -25,6 +25,9 @@ pub struct Options {
     /// The most client connections, of which one team may hold half. Never over seven eighths of the limit on open files
     #[arg(long, default_value_t = 100_000, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub connections_max: u32,
+    /// The budget of memory that all its limits are shares of, beside what each connection takes. At least 1024
+    #[arg(long, default_value_t = crate::memory::MB_BY_DEFAULT, value_name = "MB", env = "TIDEWELL_MEMORY_MB")]
+    pub memory_mb: usize,
     /// The most turns for wakes, which teams share. Fewer are given while computes or page servers are busy
     #[arg(long, default_value_t = 2048, value_name = "N")]
     pub wakes_max: usize,

@@ -9,6 +9,7 @@ use tidewell_node::Node;
 use tidewell_shares::Shares;
 use tokio::sync::Semaphore;
 
+use crate::memory::{Memory, Part, TEAMS_SERVED_MIN};
 use crate::sharing::Sharing;
 
 /// Each holds buffers, and a spool on disk.
@@ -18,10 +19,13 @@ const LARGE_PUSHES_MAX: usize = 8;
 const HISTORY_CALLS_MAX: usize = 64;
 /// Each waits for one write to the store, so a team's share allows over a thousand a second.
 const BRANCHES_MAX: usize = 1024;
-/// So that one team's slow calls can't hold every turn.
-const TEAMS_SERVED_MIN: usize = 4;
+/// For filters and loads of schemas, whose memory is SQLite's.
+const THREADS_MAX: usize = 16;
+/// What each transfer and each call on history may cache.
+pub const CACHE_BYTES: usize = 64 << 20;
 /// Many pulls run at once, and each reads a page only once.
-const PULL_CACHE_BYTES: u64 = 8 << 20;
+pub const PULL_CACHE_BYTES: usize = 8 << 20;
+
 pub struct Transfers {
     pub(crate) store: Store,
     pub(crate) spool_dir: PathBuf,
@@ -32,18 +36,27 @@ pub struct Transfers {
     pub(crate) pushes: Shares,
     pub(crate) history: Shares,
     pub(crate) branches: Shares,
+    pub(crate) threads: Shares,
 }
 
 impl Transfers {
-    pub fn new(node: &Node) -> anyhow::Result<Self> {
+    pub fn new(node: &Node, memory: &Memory) -> anyhow::Result<Self> {
+        let (memory_bytes, cache_bytes) = (memory.bytes_of(Part::Store) as u64, CACHE_BYTES as u64);
+        let options = StoreOptions {
+            memory_bytes,
+            cache_bytes,
+            work_bytes: memory_bytes / 3 * 2,
+            ..StoreOptions::default()
+        };
         Ok(Self {
-            store: Store::new(node.store()?, StoreOptions::default()),
+            store: Store::new(node.store()?, options),
             spool_dir: node.args.data_dir.clone(),
-            files: Shares::new(TRANSFERS_MAX, TRANSFERS_MAX / TEAMS_SERVED_MIN),
+            files: memory.pool(TRANSFERS_MAX, CACHE_BYTES),
             pushes: Shares::new(LARGE_PUSHES_MAX, LARGE_PUSHES_MAX / TEAMS_SERVED_MIN),
-            downloads: Downloads::default(),
+            downloads: Downloads { disk: Shares::default(), buffers: memory.pool(BUFFER_BYTES_MAX, 1) },
             caches: Stores::default(),
-            history: Shares::new(HISTORY_CALLS_MAX, HISTORY_CALLS_MAX / TEAMS_SERVED_MIN),
+            history: memory.pool(HISTORY_CALLS_MAX, CACHE_BYTES),
+            threads: Shares::new(THREADS_MAX, THREADS_MAX / TEAMS_SERVED_MIN),
             branches: Shares::new(BRANCHES_MAX, BRANCHES_MAX / TEAMS_SERVED_MIN),
         })
     }
@@ -58,7 +71,7 @@ impl Transfers {
     }
 
     pub fn store_for_pulls(&self) -> Store {
-        self.store.with_own_cache_of(PULL_CACHE_BYTES)
+        self.store.with_own_cache_of(PULL_CACHE_BYTES as u64)
     }
 }
 
@@ -67,12 +80,6 @@ const BUFFER_BYTES_MAX: usize = 1 << 30;
 pub struct Downloads {
     pub(crate) disk: Shares,
     pub(crate) buffers: Shares,
-}
-
-impl Default for Downloads {
-    fn default() -> Self {
-        Self { disk: Shares::default(), buffers: Shares::new(BUFFER_BYTES_MAX, BUFFER_BYTES_MAX / 4) }
-    }
 }
 
 const LINGERING_MAX: usize = 16;

@@ -245,7 +245,9 @@ fn table_of(file: &Connection, name: &str, lacks_rowid: bool) -> Result<Table> {
         let mut key =
             Map::from_iter(fields().filter(|(column, _)| column.1).map(|(it, value)| (it.0.clone(), value)));
         if key.is_empty() || key.values().any(Value::is_null) {
-            key = Map::from_iter([("rowid".into(), plain(row.get_ref_unwrap(columns.len())))]);
+            let name = if key.len() == 1 && key.contains_key("rowid") { "_rowid_" } else { "rowid" };
+            key.retain(|_, _| name != "rowid");
+            key.insert(name.into(), plain(row.get_ref_unwrap(columns.len())));
         }
         Ok((
             Value::from(key).to_string(),

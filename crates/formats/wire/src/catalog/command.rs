@@ -387,6 +387,12 @@ pub enum Command {
         number: u64,
         sent: Vec<Sent>,
     },
+    /// The same with CPU and rows too, from [`crate::version::Version::RELEASE_0_5`] on.
+    CountUsed {
+        run: u64,
+        number: u64,
+        used: Vec<crate::budget::Used>,
+    },
 }
 
 /// Several commands that don't depend on each other, answered in order. An error speaks for all of them.

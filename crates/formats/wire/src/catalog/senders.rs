@@ -37,7 +37,8 @@ impl Command {
             | Self::ForgetNamesakes { .. }
             | Self::SetTerms { .. }
             | Self::Allot { .. }
-            | Self::CountSent { .. } => callers!([Gateway]),
+            | Self::CountSent { .. }
+            | Self::CountUsed { .. } => callers!([Gateway]),
             Self::RaiseTerm { .. }
             | Self::Switch(..)
             | Self::AnchoredSwitch(..)

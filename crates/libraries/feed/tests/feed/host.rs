@@ -24,6 +24,8 @@ pub struct Host {
     storage: MemoryStorage,
     past: Arc<Mutex<Vec<State>>>,
     pub pages_read: Arc<AtomicUsize>,
+    /// The most that a read has asked for.
+    pub room: Arc<AtomicUsize>,
 }
 
 fn unrecorded(snapshot: Arc<dyn Snapshot>) -> State {
@@ -36,7 +38,7 @@ impl Host {
     pub fn new(page_bytes: u32, script: &str) -> (Self, Database) {
         let storage = MemoryStorage::new(PageSize::try_from(page_bytes).unwrap());
         let past = Mutex::new(vec![unrecorded(storage.snapshot().unwrap())]).into();
-        let host = Self { storage, past, pages_read: Arc::default() };
+        let host = Self { storage, past, pages_read: Arc::default(), room: Arc::default() };
         if !script.is_empty() {
             let file = tempfile::NamedTempFile::new().unwrap();
             let script = format!("PRAGMA synchronous = OFF; PRAGMA page_size = {page_bytes}; {script}");
@@ -153,7 +155,16 @@ impl History for Host {
         Ok(all.into_iter().take(count.max(1)).cloned().collect())
     }
 
-    async fn make_room(&self, _: usize) -> Result<(), Self::Error> {
+    fn make_room(&self, bytes: usize) -> Result<(), Self::Error> {
+        self.room.fetch_max(bytes, Relaxed);
         Ok(())
+    }
+
+    async fn on_thread<T>(&self, work: impl FnOnce() -> T) -> Result<T, Self::Error> {
+        Ok(work())
+    }
+
+    fn in_one_go<T>(&self, _: usize, work: impl FnOnce() -> T) -> T {
+        work()
     }
 }

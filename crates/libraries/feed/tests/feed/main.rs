@@ -194,3 +194,113 @@ async fn text_that_is_not_utf8_comes_as_a_blob() {
     let changes = Consumer::new(&host).catch_up().await;
     assert_eq!(changes[1]["after"], json!({"x": {"type": "blob", "base64": "Yf8="}}));
 }
+
+#[tokio::test]
+async fn a_null_in_a_key_named_rowid_gives_no_other_rows_key() {
+    let (host, _) =
+        Host::new(4096, "CREATE TABLE t (rowid INT PRIMARY KEY); INSERT INTO t VALUES (2), (NULL)");
+    let changes = Consumer::new(&host).catch_up().await;
+    assert_eq!(
+        [&changes[1]["key"], &changes[2]["key"]],
+        [&json!({"rowid": 2}), &json!({"rowid": null, "_rowid_": 2})]
+    );
+}
+
+/// One call's JSON, from a snapshot or from a place.
+async fn answer(host: &Host, tables: Option<&[String]>, from: Option<Place>) -> (Vec<u8>, Place) {
+    let (mut sink, wanted) = (Transactions::new(1000, Timestamp(1)), Wanted { tables, to: host.newest() });
+    let place = read(host, &Definitions::default(), &wanted, from, &mut Known::default(), &mut sink).await;
+    ([b"[", &sink.json[..], b"]"].concat(), place.unwrap())
+}
+
+#[tokio::test]
+async fn a_table_that_is_only_named_like_a_shadow_is_followed_and_takes_writes() {
+    for (index, name) in [
+        ("fts5 (body, content='notes_content')", "notes_content"),
+        ("FTS5 (body, cont = '')", "notes_content"),
+        ("fts4 (body, content=notes_content)", "notes_content"),
+        ("fts5 (body, columnsize=0)", "notes_docsize"),
+    ] {
+        let (host, database) = Host::new(4096, "");
+        let others =
+            "CREATE VIRTUAL TABLE a USING fts5 (x UNINDEXED, y, content='', contentless_unindexed=1);
+            CREATE VIRTUAL TABLE b USING fts3 (content); CREATE VIRTUAL TABLE c USING fts4 (content)";
+        let script =
+            format!("CREATE TABLE {name} (body); CREATE VIRTUAL TABLE notes USING {index}; {others}");
+        run(&mut stream(&database), &script).await.unwrap();
+        run(&mut stream(&database), &format!("INSERT INTO {name} VALUES ('rope')")).await.expect(index);
+        for shadow in ["a_content", "b_content", "c_content"] {
+            run(&mut stream(&database), &format!("DELETE FROM {shadow}")).await.expect_err(shadow);
+        }
+        let snapshot = mirror::parse(&answer(&host, None, None).await.0).unwrap();
+        let tables =
+            snapshot[0]["changes"].as_array().unwrap().iter().map(|it| it["source"]["table"].clone());
+        assert_eq!(Vec::from_iter(tables), [name, name], "{index}");
+    }
+}
+
+#[tokio::test]
+async fn a_read_of_many_changes_to_a_large_schema_lets_other_tasks_run() {
+    let tables = String::from_iter((0..1000).map(|number| format!("CREATE TABLE t{number} (x);")));
+    let (host, database) = Host::new(4096, &format!("BEGIN; {tables} COMMIT"));
+    let wanted = ["t0".to_owned()];
+    let mut place = answer(&host, Some(&wanted), None).await.1;
+    run(&mut stream(&database), &"CREATE TABLE staging (a); DROP TABLE staging;".repeat(100)).await.unwrap();
+    let (mut turns, newest) = (0, host.newest());
+    let reading = async {
+        while !place.is_at(newest) {
+            place = answer(&host, Some(&wanted), Some(place.clone())).await.1;
+        }
+    };
+    let mut reading = std::pin::pin!(tokio::task::unconstrained(reading));
+    std::future::poll_fn(|context| {
+        turns += 1;
+        reading.as_mut().poll(context)
+    })
+    .await;
+    assert!(turns > 10, "it went through 200,000 rows of the schema in {turns} turns");
+}
+
+#[tokio::test]
+async fn a_read_asks_for_room_for_a_large_row_and_its_json() {
+    for value in ["printf('%.*c', 1000000, char(1))", "zeroblob(1000000)", "printf('%.*c', 1000000, 'a')"] {
+        let (host, _) =
+            Host::new(4096, &format!("CREATE TABLE t (x PRIMARY KEY); INSERT INTO t VALUES ({value})"));
+        let held = 1_000_000 + answer(&host, None, None).await.0.len();
+        assert!(
+            (held..held + 1_100_000).contains(&host.room.load(Relaxed)),
+            "{value}: {:?} for {held}",
+            host.room
+        );
+    }
+}
+
+#[tokio::test]
+async fn no_forged_place_panics() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let (host, database) = Host::new(512, "");
+    let mut main = stream(&database);
+    run(&mut main, &random_sql::schema()).await.unwrap();
+    for _ in 0..60 {
+        run(&mut main, &random_sql::statement(rng)).await.ok();
+    }
+    let (definitions, wanted) = (Definitions::default(), Wanted { tables: None, to: host.newest() });
+    let mut accepted = 0;
+    for _ in 0..3000 {
+        let mut path = || Vec::from_iter((0..rng.random_range(0..4)).map(|_| rng.random_range(0..3)));
+        let paths = json!([path(), path()]);
+        let part = json!({
+            "is_snapshot": rng.random::<bool>(),
+            "has_begun": rng.random::<bool>(),
+            "table": rng.random_range(0..20),
+            "stage": (["Start", "Removals", "Rest"].choose(rng)),
+            "paths": rng.random::<bool>().then_some(paths),
+        });
+        let place =
+            json!({"position": rng.random_range(0..wanted.to.0 + 2), "committed_at": 0, "part": part});
+        let (from, mut sink) = (serde_json::from_value(place).unwrap(), Transactions::new(5, Timestamp(1)));
+        let outcome = read(&host, &definitions, &wanted, Some(from), &mut Known::default(), &mut sink).await;
+        accepted += u32::from(outcome.is_ok());
+    }
+    assert!((1000..3000).contains(&accepted), "{accepted}");
+}

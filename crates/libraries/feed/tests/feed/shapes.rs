@@ -2,6 +2,7 @@
 
 use serde_json::Value;
 use tidewell_feed::{Definitions, Error, Known, Rows, Selection, Shape, Wanted, read};
+use tidewell_sqlite_file::Digits;
 
 use crate::host::Host;
 
@@ -13,7 +14,9 @@ async fn ids_in_shape(host: &Host, filter: &str, params: Vec<Value>) -> Result<S
     let (mut rows, wanted) = (Rows::new(100, Some(to)), Wanted { tables: None, to });
     read(host, &Definitions::default(), &wanted, None, &mut Known::default(), &mut rows).await.unwrap();
     let asked = Selection { filter: Some(filter.into()), params, ..Selection::default() };
-    let json = Shape { allowed: Selection::default(), asked, has_whole_rows: false }.messages(&rows).json?;
+    let shape = Shape { allowed: Selection::default(), asked, has_whole_rows: false };
+    let json = shape.messages(&rows).json?;
+    assert!(json.len() <= shape.bytes_for(&rows));
     let messages: Vec<Value> = serde_json::from_slice(&[b"[", &json[..], b"]"].concat()).unwrap();
     Ok(Vec::from_iter(messages.iter().map(|it| it["value"]["id"].as_str().unwrap())).join(","))
 }
@@ -52,5 +55,29 @@ async fn many_patterns_are_refused_on_a_long_value_since_nothing_could_interrupt
     for costly in [many("name"), many("$2")] {
         let refusal = ids_in_shape(&host, &costly, params()).await.unwrap_err().to_string();
         assert!(refusal.contains("too much time"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_filter_and_a_default_have_the_databases_digits() {
+    let fill = "CREATE TABLE t (id INTEGER PRIMARY KEY, total REAL); INSERT INTO t VALUES (1, 0.1 + 0.2);
+        ALTER TABLE t ADD COLUMN at REAL DEFAULT -144.943168";
+    for (digits, ids) in [(Digits::Fifteen, "1"), (Digits::Seventeen, "")] {
+        let (host, _database) = Host::new(4096, fill);
+        let mut file = host.file(host.newest()).to_vec();
+        digits.mark_stored(&mut file);
+        host.restore(&file.into());
+        assert_eq!(ids_in_shape(&host, "total LIKE '%.3'", vec![]).await.unwrap(), ids);
+        assert_eq!(ids_in_shape(&host, "at = -144.943168", vec![]).await.unwrap(), "1");
+    }
+}
+
+#[tokio::test]
+async fn a_shapes_messages_fit_in_the_room_that_it_asks_for() {
+    for value in ["printf('%.*c', 9999, '\"')", "printf('%.*c', 9999, char(1))", "zeroblob(9999)"] {
+        let table = "CREATE TABLE t (id, a TEXT, b, c, PRIMARY KEY (a, b))";
+        let (host, _) =
+            Host::new(4096, &format!("{table}; INSERT INTO t VALUES (1, {value}, {value}, {value})"));
+        assert_eq!(ids_in_shape(&host, "1", vec![]).await.unwrap(), "1");
     }
 }

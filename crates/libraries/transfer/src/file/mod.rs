@@ -24,7 +24,7 @@ pub use added_columns::{
 pub use evaluate::{Doubts, evaluate};
 pub use leftovers::Leftovers;
 pub use r_trees::{NodePages, RTrees};
-pub use remnants::{content_option, is_r_tree, may_have_remnants, remove_remnants};
+pub use remnants::{index_option, is_r_tree, may_have_remnants, remove_remnants};
 pub use schema::{SchemaRow, with_schema};
 pub use tables::{Extent, Piece, ReadPages, Tables};
 pub use tidewell_sqlite_file::TreePage;

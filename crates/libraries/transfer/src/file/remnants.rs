@@ -46,10 +46,17 @@ fn is_text_index(row: &SchemaRow) -> bool {
     has_module(row, &["fts3", "fts4", "fts5"])
 }
 
-/// The value of a full-text index's option about its content, in lower case. FTS5 takes any start of a name, for the
+/// The value of a full-text index's option about what it stores, in lower case. FTS5 takes any start of a name, for the
 /// first option that has it.
-pub fn content_option(definition: &str, name: &str) -> Option<String> {
-    const NAMES: [&str; 4] = ["content", "contentless_delete", "contentless_unindexed", "content_rowid"];
+pub fn index_option(definition: &str, name: &str) -> Option<String> {
+    const NAMES: [&str; 6] = [
+        "content",
+        "contentless_delete",
+        "contentless_unindexed",
+        "content_rowid",
+        "columnsize",
+        "matchinfo",
+    ];
     let meant = |start: &str| NAMES.into_iter().find(|it| it.starts_with(&start.to_ascii_lowercase()));
     let from = |first| tokens(definition).skip(first);
     let mut triples = from(0).zip(from(1)).zip(from(2));
@@ -191,7 +198,7 @@ async fn merge_fts5(database: &Database, index: &SchemaRow) -> Result<(), hrana:
     let table = quoted(&index.name);
     let optimize = optimize(index);
     write(&[&optimize]).await?;
-    let option = |name| content_option(&index.sql, name);
+    let option = |name| index_option(&index.sql, name);
     // Such an index notes a deletion by its rowid alone.
     if option("contentless_delete").is_some_and(|it| it == "1") {
         return Ok(());

@@ -2,24 +2,26 @@
 
 use std::collections::HashMap;
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode};
-use tidewell_budget::Config;
 use tidewell_sql_text::tokens;
 use tidewell_sqlite_file::fields;
 
 use super::index::{Rules, rules};
 use super::{Header, damaged};
 use crate::Error;
+use crate::job::{abandonment, confine};
 
 /// A compute must load the schema within a statement's time limit. Parsing can take the square of the text's length.
 const LOAD_TIME_MAX: Duration = Duration::from_secs(60);
-/// A parsed schema can take fifty times its text. This is room for thousands of tables, and any number may load at once.
+/// A parsed schema can take fifty times its text. This is room for thousands of tables.
 const USUAL_BYTES_MAX: u64 = 32 << 20;
 /// As much as a compute lets one connection take. Such schemas load one at a time.
 const LARGE_BYTES_MAX: u64 = 576 << 20;
+/// SQLite forgets an interrupt that comes between two statements, so one is sent this often.
+const INTERRUPT_EVERY: Duration = Duration::from_millis(20);
 static LARGE_TURN: Mutex<()> = Mutex::new(());
 /// How SQLite says that the schema's rows don't fit together.
 const CONTRADICTIONS: [&str; 4] = ["invalid rootpage", "orphan index", "already", "no such table"];
@@ -80,20 +82,24 @@ pub fn load(rows: &[SchemaRow], header: &Header) -> Result<HashMap<String, Rules
     Ok(all)
 }
 
-/// Loads a schema for `ask` to look into. It may keep its thread for minutes.
+/// Loads a schema for `ask` to look into. It may keep its thread for minutes, unless its caller goes.
 ///
 /// SQLite sees only the rows' text. They are put in a blank database, with blank pages for their roots.
 pub fn with_schema<T>(
     rows: &[SchemaRow],
     ask: impl Fn(&Connection) -> rusqlite::Result<T>,
 ) -> Result<T, Error> {
+    let abandoned = abandonment();
     let load = || {
         let blank = Connection::open_in_memory()?;
         tidewell_sql_functions::add_functions(&blank)?;
         let ((_loading, ended), interrupter) = (mpsc::channel::<()>(), blank.get_interrupt_handle());
+        let (abandoned, deadline) = (abandoned.clone(), Instant::now() + LOAD_TIME_MAX);
         std::thread::spawn(move || {
-            while ended.recv_timeout(LOAD_TIME_MAX) == Err(mpsc::RecvTimeoutError::Timeout) {
-                interrupter.interrupt();
+            while ended.recv_timeout(INTERRUPT_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                if abandoned.is_cancelled() || Instant::now() > deadline {
+                    interrupter.interrupt();
+                }
             }
         });
         blank.execute_batch(
@@ -110,19 +116,19 @@ pub fn with_schema<T>(
         blank.prepare("SELECT name FROM sqlite_schema")?;
         ask(&blank)
     };
-    let load_within = |database_memory_bytes_max| {
-        // The time is the interrupter's to keep.
-        let (statement_time_max, process_memory_bytes_max) = (Duration::MAX, u64::MAX);
-        Config { database_memory_bytes_max, process_memory_bytes_max, statement_time_max, ..Config::new("") }
-            .confine(load)
-    };
-    let loaded = load_within(USUAL_BYTES_MAX).or_else(|error| match error.sqlite_error_code() {
-        Some(ErrorCode::OutOfMemory) => {
-            let _turn = LARGE_TURN.lock();
-            load_within(LARGE_BYTES_MAX)
+    let loaded = match confine(USUAL_BYTES_MAX, load)? {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
+            let _turn = loop {
+                match LARGE_TURN.try_lock_for(INTERRUPT_EVERY) {
+                    _ if abandoned.is_cancelled() => return Err(Error::abandoned()),
+                    Some(turn) => break turn,
+                    None => {}
+                }
+            };
+            confine(LARGE_BYTES_MAX, load)?
         }
-        _ => Err(error),
-    });
+        loaded => loaded,
+    };
     loaded.map_err(|error| refusal(rows, &error))
 }
 

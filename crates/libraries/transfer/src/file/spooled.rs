@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use tidewell_budget::Config;
 use tidewell_core::{PageNo, PageSize, Position, ReadClass};
-use tidewell_engine::{Access, Commit, Snapshot, Storage, WriteLock};
+use tidewell_engine::{Access, Commit, Snapshot, Spares, Storage, WriteLock};
 use tidewell_hrana::{Batch, CursorEntry, Error, Stmt, Value, code};
 use tidewell_layer_writer::Spool;
 use tidewell_sql_text::SessionState;
@@ -17,27 +17,28 @@ use tidewell_streams::Database;
 use tidewell_streams::StreamStorage;
 
 use super::Pages;
+use crate::job::share_of_sql;
 
 /// The time for all of a file's SQL, which a tenant wrote.
 const TIME_MAX: Duration = Duration::from_secs(60);
 const TIME_PER_GIB: Duration = Duration::from_secs(600);
-/// For all the files in a process.
-const MEMORY_BYTES_MAX: u64 = 2 << 30;
 
 /// Also gives the time that its SQL may take. It blocks its thread whenever it reads or writes a page.
 pub fn open(spool: Arc<Spool>, temp_dir: &Path) -> (Database, Duration) {
     let gib = f64::from(spool.page_count()) * spool.page_size().bytes() as f64 / f64::from(1 << 30);
     let time_max = TIME_MAX + TIME_PER_GIB.mul_f64(gib);
+    let (team, process_memory_bytes_max) = share_of_sql();
     let config = Config {
         statement_time_max: time_max,
-        process_memory_bytes_max: MEMORY_BYTES_MAX,
+        process_memory_bytes_max,
         scout_after: None,
         writes_shadow_tables: true,
         allows_quoted_strings: true,
         only_stores_defaults: true,
         ..Config::new(temp_dir)
     };
-    (Database::new(config.into(), Arc::new(File { spool, commits: Arc::default() })), time_max)
+    let file = Arc::new(File { spool, commits: Arc::default() });
+    (Database::sharing(Spares::new(config.into()), team.as_deref(), file), time_max)
 }
 
 /// Runs statements on a new stream, and hands over their rows as they come. Stops at the first failure.

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 
 use tidewell_core::{DatabaseId, Format};
-use tidewell_wire::budget::{Figures, Sent, Tab, Terms};
+use tidewell_wire::budget::{Figures, Tab, Terms, Used};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::Usage;
 use tidewell_wire::team::Scope;
@@ -81,12 +81,11 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
-    pub(crate) fn count_sent(&mut self, run: u64, number: u64, sent: Vec<Sent>) -> Verdict {
+    pub(crate) fn count_used(&mut self, run: u64, number: u64, all: Vec<Used>) -> Verdict {
         let (key, number) = (keys::last_report(run), number.to_be_bytes());
         require(self.table.get(&key).is_none_or(|last| last[..] < number[..]))?;
         self.table.put(&key, &number);
-        for Sent { database, team, bytes } in sent {
-            let used = Usage { bytes_sent: bytes, ..Usage::default() };
+        for Used { database, team, usage: used } in all {
             if self.add_usage(database, used).is_ok() {
                 continue;
             }

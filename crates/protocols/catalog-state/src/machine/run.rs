@@ -296,7 +296,10 @@ impl<T: TableMut> Machine<'_, T> {
             }
             Command::SetTerms { team, version, terms } => self.set_terms(&team, version, *terms),
             Command::Allot { database } => self.edit(database, |_, _| Ok(())),
-            Command::CountSent { run, number, sent } => self.count_sent(run, number, sent),
+            Command::CountSent { run, number, sent } => {
+                self.count_used(run, number, sent.into_iter().map(Into::into).collect())
+            }
+            Command::CountUsed { run, number, used } => self.count_used(run, number, used),
             Command::DeleteTeam { name } => ledger::delete_team(self.table, &name),
             Command::CreateTeam { name, id, quota } => ledger::create_team(self.table, name, id, quota),
             Command::ConfigureTeam { name, quota_version, quota } => {

@@ -148,7 +148,8 @@ impl Gateway {
         let gather = async move {
             let (store, spool_dir, row) = (&pinned.store, &gateway.transfers.spool_dir, &pinned.row);
             let export = transfer::export(store, row.id, row.head.as_ref(), pinned.position, spool_dir);
-            let export = gateway.read_stored(row, export).await?;
+            let turn = Arc::new(turn);
+            let export = gateway.work_for(row, turn.clone(), gateway.read_stored(row, export)).await?;
             let team = row.tenant();
             let disk = gateway.room_for_spool(team, export.size_bytes)?;
             drop(turn);
@@ -213,7 +214,7 @@ impl Gateway {
     }
 
     /// Waits for the right to run one costly call. `kind` is what a refusal calls them.
-    pub(super) async fn turn(&self, share: Share, kind: &str) -> Result<Permit> {
+    pub(crate) async fn turn(&self, share: Share, kind: &str) -> Result<Permit> {
         let turn = tokio::time::timeout(self.hold_time(), share.take(1)).await;
         turn.map_err(|_| Failure::overloaded(format!("too many {kind} are running"), 5000))
     }
@@ -235,7 +236,7 @@ impl Gateway {
             None => None,
         };
         let bytes_max = room.into_iter().chain(row.settings.limits.size_bytes).fold(FILE_BYTES_MAX, u64::min);
-        let _turn = self.transfer_turn(&row).await?;
+        let turn = self.transfer_turn(&row).await?;
         let chunks = futures::stream::try_unfold((body, self.bodies.pace()), async |(mut body, mut pace)| {
             let chunk = pace.next(&mut body).await.map_err(|failure| io::Error::other(failure.message))?;
             Ok(chunk.map(|chunk| (chunk, (body, pace))))
@@ -243,7 +244,8 @@ impl Gateway {
         let (store, spool_dir) = (self.transfers.store(), &self.transfers.spool_dir);
         let intended = self.intend(row.id).await?;
         let chunks = self.while_granted(grant.clone(), &row, chunks);
-        let imported = transfer::import(&store, row.id, chunks, bytes_max, in_wal_mode, spool_dir).await;
+        let import = transfer::import(&store, row.id, chunks, bytes_max, in_wal_mode, spool_dir);
+        let imported = self.work_at(Till::default(), &row, turn, async { Ok(import.await) }).await?;
         match imported {
             Err(transfer::Error::Body(_)) => self.authority.check(&grant).await?,
             Err(transfer::Error::TooLarge { bytes_max }) => self.check_room(&row, bytes_max + 1).await?,
@@ -264,6 +266,7 @@ impl From<transfer::Error> for Failure {
             transfer::Error::Invalid(_) => Self::new(StatusCode::BAD_REQUEST, "INVALID_FILE", error),
             transfer::Error::TooLarge { .. } => Self::too_large(error),
             transfer::Error::Body(_) => Self::bad_request(error),
+            transfer::Error::Crowded(_) => Self::overloaded(error, 5000),
             transfer::Error::Layers(error) => error.into(),
         }
     }

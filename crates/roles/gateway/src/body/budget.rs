@@ -13,18 +13,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::{Bodies, SMALL_BYTES, chew};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
+use crate::memory::{Memory, Part};
 use crate::routing::Destination;
 
-const BUDGET_BYTES: usize = 512 << 20;
-/// What one team's clients may hold of each budget.
-const SHARE_BYTES: usize = BUDGET_BYTES / 2;
 /// What the answers on one connection may hold before they count as large. It has room for any two parts.
 const ALLOWANCE_BYTES: usize = 2 << 20;
 /// A part up to this size is covered by its request's charge, so a write's answer is never lost for want of room.
 pub const SLIGHT_BYTES: usize = 4 << 10;
 
-/// For one team's answers in their parsed form. All teams have twice as much.
-const PARSED_BYTES: usize = 128 << 20;
 /// A parsed row of one value takes twice this.
 const PARSED_BYTES_A_BRACKET: usize = 80;
 
@@ -62,13 +58,16 @@ pub struct Charge {
 
 struct Charged(Bytes, #[expect(dead_code, reason = "held for its drop")] Charge);
 
-impl Default for Budgets {
-    fn default() -> Self {
-        let budget = |excess| Budget { excess, shares: Shares::new(BUDGET_BYTES, SHARE_BYTES) };
+impl Budgets {
+    pub fn new(memory: &Memory) -> Self {
+        let budget = |part, excess| Budget { excess, shares: memory.halved(part) };
         Self {
-            parsed: Shares::new(2 * PARSED_BYTES, PARSED_BYTES),
-            large: budget("too many large requests"),
-            small: budget("too much stored SQL, or too many streams and requests, on its sockets"),
+            parsed: memory.halved(Part::ParsedAnswers),
+            large: budget(Part::LargeBodies, "too many large requests"),
+            small: budget(
+                Part::Sockets,
+                "too much stored SQL, or too many streams and requests, on its sockets",
+            ),
         }
     }
 }
@@ -80,6 +79,12 @@ impl Budget {
             return Ok(Charge::default());
         }
         let Payer(Some(payer)) = payer else { return refuse("gateway") };
+        if bytes > self.shares.team_max() {
+            let mib = self.shares.team_max() >> 20;
+            return Err(Failure::too_large(format_args!(
+                "it takes over the {mib} MiB that a team has on this gateway"
+            )));
+        }
         match self.shares.of(payer).try_take(bytes) {
             Ok(permit) => Ok(Charge { drawn: vec![permit], ..Charge::default() }),
             Err(Full::Team) => refuse("team"),
@@ -159,13 +164,24 @@ impl Bodies {
         self.charge(payer, if bytes > SMALL_BYTES { bytes } else { 0 })
     }
 
+    /// Pays for a part of an answer that goes to its client as it is. Its request has run, so a team that holds little is never
+    /// refused for what others hold.
+    pub fn charge_passing(&self, payer: Payer, bytes: usize) -> Result<Charge> {
+        self.charge_if_large(payer, bytes).or_else(|failure| {
+            let share = payer.0.map(|team| self.budgets.large.shares.of(team));
+            let share = share.filter(|share| share.held() < ALLOWANCE_BYTES).ok_or(failure)?;
+            Ok(Charge { drawn: vec![share.count(bytes)], ..Charge::default() })
+        })
+    }
+
     /// Pays for parsing an answer and writing it out again, which can take ten times its size. Its request may have
     /// committed, and the others need only CPU to finish, so it waits for them and is never refused.
     pub async fn await_room_to_parse(&self, payer: Payer, json: &[u8], charge: &mut Charge) {
         charge.end_parsing();
         if let Some(team) = payer.0.filter(|_| json.len() > SMALL_BYTES) {
             let brackets = chew(json.len(), || memchr::memchr2_iter(b'[', b'{', json).count());
-            let bytes = PARSED_BYTES.min(2 * json.len() + brackets * PARSED_BYTES_A_BRACKET);
+            let bytes =
+                self.budgets.parsed.team_max().min(2 * json.len() + brackets * PARSED_BYTES_A_BRACKET);
             charge.parsed = Some(Box::pin(self.budgets.parsed.of(team).take(bytes)).await);
         }
     }
@@ -190,12 +206,12 @@ impl Bodies {
 
 #[test]
 fn a_teams_databases_draw_on_one_share() {
-    let bodies = Bodies::new(std::time::Duration::ZERO);
+    let bodies = Bodies::new(&Memory::new(0), std::time::Duration::ZERO);
     let payer = |team: &str, name| {
         let grant = &Grant::for_team(team, 1, 0);
         bodies.payer(Destination { grant, name, meant: crate::routing::Meant::now(), replica: false })
     };
-    let mut all = bodies.charge(payer("red", "a"), SHARE_BYTES - 1).unwrap();
+    let mut all = bodies.charge(payer("red", "a"), bodies.budgets.large.shares.team_max() - 1).unwrap();
     all.merge(bodies.charge(payer("red", "a"), 1).unwrap());
     assert!(bodies.charge(payer("red", "b"), 1).is_err() && bodies.charge(Payer::default(), 1).is_err());
     assert!((0..50_000).all(|team| bodies.charge(payer(&team.to_string(), "a"), 1).is_ok()));
@@ -207,7 +223,8 @@ fn a_teams_databases_draw_on_one_share() {
 async fn a_teams_answers_of_many_rows_are_parsed_in_turn_but_not_sent_in_turn() {
     use futures::FutureExt;
 
-    let (bodies, rows) = (Bodies::new(std::time::Duration::ZERO), br#"[{"type":"null"}],"#.repeat(400_000));
+    let (bodies, rows) =
+        (Bodies::new(&Memory::new(0), std::time::Duration::ZERO), br#"[{"type":"null"}],"#.repeat(400_000));
     let parse = |team| {
         let (payer, mut charge) = (Payer::of(&Grant::for_team(team, 1, 0)), Charge::default());
         bodies.await_room_to_parse(payer, &rows, &mut charge).now_or_never().map(|()| charge)

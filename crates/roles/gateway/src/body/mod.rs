@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use self::budget::Budgets;
 pub use self::budget::{Allowance, Charge, Payer, SLIGHT_BYTES};
 use crate::failure::{Failure, Result};
+use crate::memory::Memory;
 
 pub const SQL_BYTES_MAX: usize = 32 << 20;
 /// A body up to this size is covered by the limit on connections. The rest of a larger one draws on the budget.
@@ -42,8 +43,8 @@ pub struct Unread {
 }
 
 impl Bodies {
-    pub fn new(stall_time: Duration) -> Self {
-        Self { budgets: Budgets::default(), stall_time }
+    pub fn new(memory: &Memory, stall_time: Duration) -> Self {
+        Self { budgets: Budgets::new(memory), stall_time }
     }
 
     pub async fn read(&self, payer: Payer, mut body: Lingering, bytes_max: usize) -> Result<Bytes, Unread> {

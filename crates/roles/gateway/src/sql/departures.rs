@@ -25,11 +25,11 @@ fn can_be_sent_twice(gateway: &Gateway, body: &[u8]) -> bool {
 /// Forwards a lone `BEGIN`.
 pub async fn begin(gateway: &Arc<Gateway>, query: Query<'_>) -> Result<Answer> {
     if !can_be_sent_twice(gateway, &query.body) {
-        return gateway.forward(query).await;
+        return gateway.pass_on(query).await;
     }
     let (database, started) = (query.to.name, Instant::now());
     let departed = scopeguard::guard((), |()| gateway.departures.note(database, started.elapsed()));
-    let first = gateway.forward(Query { body: query.body.clone(), ..query }).await;
+    let first = gateway.pass_on(Query { body: query.body.clone(), ..query }).await;
     ScopeGuard::into_inner(departed);
     let first = first?;
     let Some(doubt) = gateway.departures.doubt(database, started.elapsed()) else { return Ok(first) };
@@ -38,5 +38,5 @@ pub async fn begin(gateway: &Arc<Gateway>, query: Query<'_>) -> Result<Answer> {
     gateway.give_up(query.to, &holder);
     // Its hang-up may be slower to show than the other's was.
     sleep(doubt + UNSEEN_TIME_MAX).await;
-    gateway.forward(query).await
+    gateway.pass_on(query).await
 }

@@ -22,6 +22,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::stranded;
+use super::translate::no_room_for_answer;
+use crate::body::{Charge, Payer, SMALL_BYTES};
 use crate::deliver::{Errand, trivial_query};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -73,6 +75,8 @@ pub struct Answer {
     rest: Option<Rest>,
     /// All the parts of one that starts before its compute has answered.
     early: Option<Mutex<BoxStream<'static, Result<Bytes>>>>,
+    /// Who pays for the parts of one that is passed on as it is, and what the first has cost.
+    passing: Option<Box<(Payer, Charge)>>,
 }
 
 struct Rest {
@@ -83,10 +87,10 @@ struct Rest {
 
 impl Gateway {
     /// On a stream that has a baton, a failure becomes an answer whose statements have failed.
-    pub async fn forward(self: &Arc<Self>, query: Query<'_>) -> Result<Answer> {
+    pub async fn forward(self: &Arc<Self>, query: &Query<'_>) -> Result<Answer> {
         super::first_push::refuse_teams_token(query.to.grant, &query.body)?;
         let started = Instant::now();
-        let errand = Forwarding::new(self, &query);
+        let errand = Forwarding::new(self, query);
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.
         let unheard = scopeguard::guard((), |()| {
             errand.baton().inspect(|baton| self.give_up(query.to, baton));
@@ -101,10 +105,31 @@ impl Gateway {
         match outcome {
             Ok((SqlAnswer { position, body, more, .. }, compute)) => {
                 let rest = more.map(|token| Rest { gateway: self.clone(), compute, token });
-                Ok(Answer { position, first: Some(body), rest, early: None })
+                Ok(Answer { position, first: Some(body), rest, early: None, passing: None })
             }
-            Err(failure) => Box::pin(stranded::answer_or_renew(self, &query, failure)).await,
+            Err(failure) => {
+                query.till.inspect(|till| till.set_waived(true));
+                Box::pin(stranded::answer_or_renew(self, query, failure)).await
+            }
         }
+    }
+
+    /// The same for an answer that goes to its client as it is. Each part counts against its team until the client has taken it.
+    pub async fn pass_on(self: &Arc<Self>, query: Query<'_>) -> Result<Answer> {
+        let mut answer = self.forward(&query).await?;
+        let start = answer.first.as_deref().unwrap_or_default();
+        if start.len() <= SMALL_BYTES && answer.rest.is_none() {
+            return Ok(answer);
+        }
+        let payer = self.bodies.payer(query.to);
+        if let Ok(charge) = self.bodies.charge_passing(payer, start.len()) {
+            answer.passing = Some((payer, charge).into());
+            return Ok(answer);
+        }
+        // Nobody will get its baton.
+        stranded::leading_baton(self, start).inspect(|baton| self.give_up(query.to, baton));
+        drop(answer);
+        Box::pin(stranded::answer_or_renew(self, &query, no_room_for_answer())).await
     }
 
     /// Has the baton's transaction rolled back, if it has a live one, without waiting.
@@ -242,7 +267,7 @@ impl Errand for Forwarding<'_> {
         tokio::spawn(timeout(ABANDONED_WAIT_MAX, async move {
             let SqlAnswer { position, body, more, .. } = reply.await.ok()?.ok()?;
             let rest = more.map(|token| Rest { gateway: gateway.clone(), compute: compute.clone(), token });
-            drop(Answer { position, first: None, rest, early: None });
+            drop(Answer { position, first: None, rest, early: None, passing: None });
             let baton = stranded::leading_baton(&gateway, &body).filter(|baton| baton.held_by.is_some())?;
             gateway.peers.call(&compute, &Sql { body: gateway.closing(&baton), ..like }).await.ok()
         }));
@@ -259,11 +284,17 @@ impl Errand for Forwarding<'_> {
 
 impl Answer {
     pub fn whole(position: Position, body: Bytes) -> Self {
-        Self { position, first: Some(body), rest: None, early: None }
+        Self { position, first: Some(body), rest: None, early: None, passing: None }
     }
 
     pub fn early(parts: BoxStream<'static, Result<Bytes>>) -> Self {
-        Self { position: Position::default(), first: None, rest: None, early: Some(Mutex::new(parts)) }
+        Self {
+            position: Position::default(),
+            first: None,
+            rest: None,
+            early: Some(Mutex::new(parts)),
+            passing: None,
+        }
     }
 
     /// Whether it starts before its position is known.
@@ -286,12 +317,20 @@ impl Answer {
 
     /// The body, if it came in one part.
     pub fn take_whole(&mut self) -> Option<Bytes> {
-        self.first.take_if(|_| self.rest.is_none())
+        if self.rest.is_none() { self.take_first() } else { None }
+    }
+
+    fn take_first(&mut self) -> Option<Bytes> {
+        let first = self.first.take()?;
+        Some(match &mut self.passing {
+            Some(passing) => std::mem::take(&mut passing.1).attach(first),
+            None => first,
+        })
     }
 
     /// Part of the request has run by now, so no failure here is a refusal.
     pub async fn next_part(&mut self) -> Result<Option<Bytes>> {
-        if let Some(first) = self.first.take() {
+        if let Some(first) = self.take_first() {
             return Ok(Some(first));
         }
         if let Some(parts) = &mut self.early {
@@ -305,11 +344,16 @@ impl Answer {
             Ok(Err(lapse @ ComputeError::Invalid { .. })) => return Err(lapse.into()),
             _ => return Err(Failure::outcome_unknown("the compute stopped in the middle of its answer")),
         };
+        let charge =
+            self.passing.as_ref().map(|it| rest.gateway.bodies.charge_passing(it.0, part.body.len()));
         match part.more {
             Some(token) => rest.token = token,
             None => self.rest = None,
         }
-        Ok(Some(part.body))
+        Ok(Some(match charge {
+            Some(charge) => charge.map_err(|_| no_room_for_answer())?.attach(part.body),
+            None => part.body,
+        }))
     }
 
     pub fn into_parts(self) -> impl Stream<Item = Result<Bytes>> {

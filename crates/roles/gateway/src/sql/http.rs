@@ -209,7 +209,7 @@ pub async fn relay(
         }
         Ok(min_position) => {
             gateway
-                .forward(Query {
+                .pass_on(Query {
                     id,
                     to,
                     endpoint,

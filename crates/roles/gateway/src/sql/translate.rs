@@ -64,7 +64,7 @@ pub struct Cursor {
 pub type Counter = fn(&[u8]) -> Result<usize, String>;
 
 /// Its request has run, so this is no refusal.
-fn no_room_for_answer() -> Failure {
+pub fn no_room_for_answer() -> Failure {
     Failure::outcome_unknown("the answer is too large to hold just now: read it with a cursor")
 }
 
@@ -125,7 +125,7 @@ impl Translator<'_> {
 
     async fn send(self, endpoint: Endpoint, body: Bytes) -> Result<Answer> {
         let Self { id, gateway, to, manner, min_position, sender, till, .. } = self;
-        gateway.forward(Query { id, to, endpoint, manner, body, min_position, sender, till }).await
+        gateway.forward(&Query { id, to, endpoint, manner, body, min_position, sender, till }).await
     }
 
     /// `charge` is the request's, and then the answer's. The caller must [end its parsing](Charge::end_parsing).

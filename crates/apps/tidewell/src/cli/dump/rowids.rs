@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail};
 use rusqlite::{Connection, ErrorCode};
 use tidewell_sql_text::{Token, quoted, tokens};
-use tidewell_transfer::content_option;
+use tidewell_transfer::index_option;
 
 use super::{inserted_table, rows};
 
@@ -63,9 +63,9 @@ pub fn mend(database: &Connection, filled: &Filled) -> Result<()> {
     };
     let stored = definitions.iter().filter(|(kind, name, ..)| kind == "table" && filled.has_stored(name));
     for (_, index, _, definition) in stored {
-        if let Some(content) = content_option(definition, "content").filter(|content| !content.is_empty()) {
+        if let Some(content) = index_option(definition, "content").filter(|content| !content.is_empty()) {
             let is_by_rowid =
-                content_option(definition, "content_rowid").is_none_or(|key| ROWID_NAMES.contains(&&*key));
+                index_option(definition, "content_rowid").is_none_or(|key| ROWID_NAMES.contains(&&*key));
             if is_by_rowid && moved.contains(&content) || shows_moved_rowids(&content) {
                 reindex(database, index, definition, &content)?;
             }

@@ -1,4 +1,4 @@
-//! Requests and databases that crash computes. No SQL is known to, so the tests send the fault to the thread that runs it.
+//! Requests and databases that crash computes or gateways. No SQL is known to, so the tests send the fault to the thread that runs it.
 
 use std::collections::HashMap;
 use std::fs;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
-use tidewell_testkit::{Cluster, Database, Failure, eventually};
+use tidewell_testkit::{Api, Cluster, Database, Failure, eventually};
 
 use super::{refused, second_gateway, with_new_token};
 use crate::{TIDEWELL, succeeds};
@@ -15,10 +15,10 @@ use crate::{TIDEWELL, succeeds};
 const ENDLESS: &str =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
 
-/// The CPU time of each compute's threads so far, in ticks, by process and thread.
-fn ticks(cluster: &Cluster) -> HashMap<(i32, i32), u64> {
-    let computes = cluster.nodes().into_iter().filter(|node| node.role == "compute");
-    let threads = computes.flat_map(|node| {
+/// The CPU time of one role's threads so far, in ticks, by process and thread.
+fn ticks(cluster: &Cluster, role: &str) -> HashMap<(i32, i32), u64> {
+    let nodes = cluster.nodes().into_iter().filter(|node| node.role == role);
+    let threads = nodes.flat_map(|node| {
         let threads = fs::read_dir(format!("/proc/{}/task", node.pid)).into_iter().flatten().flatten();
         threads.filter_map(move |thread| {
             let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
@@ -30,12 +30,12 @@ fn ticks(cluster: &Cluster) -> HashMap<(i32, i32), u64> {
     threads.filter(|((process, thread), _)| process != thread).collect()
 }
 
-/// The process and the thread that are running the endless query.
-async fn busy_thread(cluster: &Cluster) -> (i32, i32) {
-    let before = ticks(cluster);
+/// The process and the thread that are busy.
+async fn busy_thread(cluster: &Cluster, role: &str) -> (i32, i32) {
+    let before = ticks(cluster, role);
     loop {
         tokio::time::sleep(Duration::from_millis(50)).await;
-        let mut now = ticks(cluster).into_iter();
+        let mut now = ticks(cluster, role).into_iter();
         if let Some((busy, _)) = now.find(|(thread, ticks)| *ticks >= before.get(thread).unwrap_or(&0) + 30) {
             return busy;
         }
@@ -52,7 +52,7 @@ async fn strike(
     loop {
         tokio::select! {
             answer = &mut answer => return (answer.unwrap_err(), struck),
-            (process, thread) = busy_thread(cluster) => {
+            (process, thread) = busy_thread(cluster, "compute") => {
                 let (target, signal) = blow(process, thread);
                 kill(Pid::from_raw(target), signal).unwrap();
                 struck += 1;
@@ -118,4 +118,30 @@ async fn a_database_that_keeps_crashing_computes_is_set_aside_until_it_is_reinst
         assert_eq!(team.show(name).await["set_aside_at"], Value::Null);
         assert_eq!(shop.value("SELECT n FROM t").await, 1);
     }
+}
+
+#[tokio::test]
+async fn a_gateway_stops_reading_a_database_that_keeps_crashing_it() {
+    let cluster = Cluster::start_supervised(TIDEWELL, &[]).await;
+    let api = cluster.api();
+    let fill =
+        "CREATE TABLE t (x); INSERT INTO t SELECT printf('%.*c', 20000, 'a') FROM generate_series(1, 150)";
+    for name in ["shop", "other"] {
+        api.post("databases", json!({"name": name, "row_changes": true})).await;
+        api.database(name).run(fill).await;
+    }
+    let (filter, pattern) = (vec!["x LIKE $1"; 300].join(" OR "), format!("%25{}b", "a".repeat(98)));
+    let costly = format!("/db/shop/v1/shape?table=t&offset=-1&where={filter}&params[1]={pattern}");
+    for _ in 0..2 {
+        let crash = async {
+            let (_, thread) = busy_thread(&cluster, "gateway").await;
+            kill(Pid::from_raw(thread), Signal::SIGSEGV).unwrap();
+        };
+        tokio::join!(Api::send(api.request("GET", &costly)), crash).0.unwrap_err();
+        api.wait_until_healthy().await;
+    }
+    let changes = |name| Api::send(api.request("GET", &format!("/db/{name}/changes")));
+    assert!(refused(changes("shop").await, 503, "UNAVAILABLE").contains("crashed the gateway"));
+    changes("other").await.unwrap();
+    api.database("shop").run("INSERT INTO t VALUES (1)").await;
 }

@@ -13,6 +13,7 @@ use crate::start;
 
 const MIB: usize = 1 << 20;
 const TEXT: u8 = 0x81;
+const CLOSE: u8 = 0x88;
 const PING: u8 = 0x89;
 const PONG: u8 = 0x8a;
 
@@ -231,4 +232,77 @@ async fn a_request_that_has_been_sent_on_no_longer_counts_as_parsed() {
     for answer in waiting {
         assert_eq!(answer.await.unwrap()["type"], "response_ok");
     }
+}
+
+#[tokio::test]
+async fn idle_streams_take_no_more_than_their_teams_share() {
+    let (cluster, red) = with_shop().await;
+    let open =
+        |id| json!({"type": "request", "request_id": 1, "request": {"type": "open_stream", "stream_id": id}});
+    let opens = Vec::from_iter((0..1024).flat_map(|id| frame(TEXT, open(id).to_string().as_bytes())));
+    let (before, mut sockets) = (peak_mib(&cluster, "gateway-1"), Vec::new());
+    'filling: loop {
+        let mut socket = Socket::greeted(&red).await;
+        socket.0.write_all(&opens).await.unwrap();
+        for _ in 0..1024 {
+            let [first, length] = socket.0.read_u16().await.unwrap().to_be_bytes();
+            if first == CLOSE {
+                break 'filling;
+            }
+            socket.0.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        }
+        sockets.push(socket);
+    }
+    let grown = peak_mib(&cluster, "gateway-1") - before;
+    assert!(sockets.len() >= 10 && grown < 300, "{} sockets took {grown} MiB", sockets.len());
+}
+
+#[tokio::test]
+async fn a_revoked_tokens_socket_costs_its_team_nothing() {
+    let (_cluster, red) = with_shop().await;
+    let reader = super::granted(&red, "databases/shop/tokens", json!({"access": "read_only"})).await;
+    let mut socket = Socket::greeted(&reader).await;
+    let stmt = json!({"sql": "SELECT 1"});
+    let requests = [
+        json!({"type": "open_stream", "stream_id": 1}),
+        json!({"type": "execute", "stream_id": 1, "stmt": stmt}),
+        json!({"type": "open_cursor", "stream_id": 1, "cursor_id": 1, "batch": {"steps": [{"stmt": stmt}]}}),
+        json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 9}),
+        json!({"type": "close_cursor", "cursor_id": 1}),
+        json!({"type": "close_stream", "stream_id": 1}),
+    ];
+    let mut bytes_after_a_round = async || {
+        for request in &requests {
+            socket.ask(request.clone()).await;
+        }
+        red.get("databases/shop/usage").await["bytes_sent"].as_u64().unwrap()
+    };
+    let before = bytes_after_a_round().await;
+    assert!(before > 0);
+    red.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    assert_eq!(bytes_after_a_round().await, before);
+}
+
+#[tokio::test]
+async fn unread_answers_in_plain_json_count_against_their_teams_share() {
+    let (cluster, red) = with_shop().await;
+    let body =
+        r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT zeroblob(9000000)"}},{"type":"close"}]}"#;
+    let ask =
+        |api: &Api, name: &str| Api::send(api.request("POST", &format!("/db/{name}/v3/pipeline")).body(body));
+    let (_held, mut unread) = (fill_share(&red).await, Vec::new());
+    // A compute holds only so much for one database, and each answer holds a part on the gateway.
+    let refusal = loop {
+        let name = format!("shop-{}", unread.len());
+        red.create(&name).await;
+        match ask(&red, &name).await {
+            Ok(answer) => unread.push(answer),
+            Err(refusal) => break refusal,
+        }
+        assert!(unread.len() < 60, "the gateway holds more than the team's share");
+    };
+    assert!(refusal.message.contains("too large to hold"), "{refusal:?}");
+    let blue = team(&cluster, "blue").await;
+    blue.create("shop").await;
+    ask(&blue, "shop").await.unwrap().bytes().await.unwrap();
 }

@@ -3,6 +3,7 @@
 mod answers;
 mod compute_shares;
 mod gateway_shares;
+mod gateway_work;
 mod management;
 mod named_tokens;
 mod names;

@@ -52,7 +52,9 @@ pub struct Copier {
 
 impl Copier {
     pub fn new(gateway: Arc<Gateway>) -> Arc<Self> {
-        Arc::new(Self { gateway, copies: Copies::default() })
+        let (appends, findings, watches) = Default::default();
+        let (updates, feeds) = (update::Updates::new(&gateway.memory), feed::Feeds::new(&gateway.memory));
+        Arc::new(Self { gateway, copies: Copies { updates, appends, findings, watches, feeds } })
     }
 }
 
@@ -65,7 +67,6 @@ impl Deref for Copier {
 }
 
 /// What the requests of local copies share.
-#[derive(Default)]
 struct Copies {
     updates: update::Updates,
     appends: frames::Appends,

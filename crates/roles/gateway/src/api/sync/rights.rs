@@ -7,6 +7,8 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_core::{Position, Timestamp};
 use tidewell_hrana::code;
+use tidewell_wire::budget::Halt;
+use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::Reach;
 use tidewell_wire::row::Row;
 
@@ -18,10 +20,21 @@ use crate::gateway::Gateway;
 impl Gateway {
     /// No compute sees a pull, so this checks what one would.
     pub(super) async fn require_readable(&self, grant: &Grant, row: &Row) -> Result<()> {
+        self.require_readable_under(grant, row, self.halt(row)).await
+    }
+
+    /// The same, for a caller that has its own way to learn of the database's halt.
+    pub(super) async fn require_readable_under(
+        &self,
+        grant: &Grant,
+        row: &Row,
+        halt: impl Future<Output = Result<Option<Halt>>>,
+    ) -> Result<()> {
         grant.check(&row.name, &row.into())?;
         self.authority.check(grant).await?;
-        self.require_unhalted(row).await?;
-        if row.settings.limits.block_reads {
+        if let Some(halt) = halt.await? {
+            Err(Refusal::Halted(halt).into())
+        } else if row.settings.limits.block_reads {
             Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
         } else if row.extras.awaits_upload {
             Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))

@@ -192,9 +192,10 @@ impl Gateway {
         first: &Row,
         read: impl Fn(Row) -> F,
     ) -> Result<T> {
+        self.crashes.require_harmless(first.id)?;
         let (backoff, mut row) = (Backoff::new(self.hold_time()), first.clone());
         loop {
-            match read(row.clone()).await {
+            match self.work_for(&row, (), read(row.clone())).await {
                 Err(failure) if failure.code == OUTSIDE_HISTORY => return Err(overtaken()),
                 Err(failure) if failure.is_transient() && backoff.pause().await => {}
                 outcome => return outcome,

@@ -31,8 +31,10 @@ use super::{PAGE_BYTES, Puller, Tip, start_afresh};
 use crate::api::history::{Pinned, Point};
 use crate::api::sync::Copier;
 use crate::failure::{Failure, Result};
+use crate::memory::Memory;
 use crate::sharing::{Shared, Sharing};
 use crate::sql::{respond, streamed};
+use crate::transfers::{CACHE_BYTES, PULL_CACHE_BYTES};
 
 pub const BYTES: &str = "application/octet-stream";
 /// A larger update is spooled.
@@ -44,7 +46,6 @@ const READS_AT_ONCE_MAX: usize = 128;
 const SPOOLS_MAX: usize = 32;
 /// A spooled update with over this share of the pages reads the whole database, in its stored order.
 const SCAN_FROM_ONE_IN: u64 = 4;
-const TEAMS_SERVED_MIN: usize = 4;
 const CHUNK_PAGES: usize = 128;
 /// It has no rows, and differs at every position.
 const FILE_HEADER_BYTES: usize = 100;
@@ -96,11 +97,11 @@ pub struct Updates {
     own_frames: Shares,
 }
 
-impl Default for Updates {
-    fn default() -> Self {
-        let [reads, spools, held_pages, own_frames] =
-            [READS_AT_ONCE_MAX, SPOOLS_MAX, ALL_HELD_PAGES_MAX, ALL_HELD_PAGES_MAX]
-                .map(|all| Shares::new(all, all / TEAMS_SERVED_MIN));
+impl Updates {
+    pub fn new(memory: &Memory) -> Self {
+        let (reads, spools) =
+            (memory.pool(READS_AT_ONCE_MAX, PULL_CACHE_BYTES), memory.pool(SPOOLS_MAX, CACHE_BYTES));
+        let [held_pages, own_frames] = [(); 2].map(|()| memory.pool(ALL_HELD_PAGES_MAX, FRAME_BYTES));
         Self { shared: Sharing::default(), reads, spools, held_pages, own_frames }
     }
 }
@@ -259,7 +260,7 @@ impl Copier {
         let encoder = Encoder { layout, copy, page_count, last_page: pages.max() };
         if pages.len() > HELD_PAGES_MAX {
             drop(turn);
-            let _turn = self.turn(spools.of(team), "large pulls").await?;
+            let turn = Arc::new(self.turn(spools.of(team), "large pulls").await?);
             let scans = pages.len() * SCAN_FROM_ONE_IN > page_count.into();
             let spooled = if scans { page_count.into() } else { pages.len() };
             let room = self.room_for_spool(team, spooled * PAGE_BYTES as u64)?;
@@ -269,7 +270,8 @@ impl Copier {
                 self.spool_some(&source, position, &pages).await?
             };
             if layout == Layout::File {
-                self.copies.findings.judge(row, position, misread_column_in_spool(spool.clone()).await?)?;
+                let look = async { Ok(misread_column_in_spool(spool.clone()).await?) };
+                self.copies.findings.judge(row, position, self.work_for(row, turn.clone(), look).await?)?;
             }
             return Ok(Contents {
                 layout,

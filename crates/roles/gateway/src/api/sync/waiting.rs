@@ -3,6 +3,9 @@
 //! Between two looks the watch waits for a word from the primary or, while the database sleeps, from the catalog. That
 //! word is only a hint, so a lost one costs seconds and nothing else.
 //!
+//! A new poll needs a look of its own. That wakes the earlier ones only if it finds something new, and they ask the catalog
+//! nothing, so the work doesn't grow with the number that wait.
+//!
 //! Steps that end soon are boxed, so that a wait keeps no room for them.
 
 use std::sync::Arc;
@@ -11,6 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use tidewell_core::DatabaseId;
+use tidewell_wire::budget::Halt;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::{AwaitCommit, AwaitRow, WAIT_MAX};
 use tokio::sync::{Mutex, MutexGuard, Notify, watch};
@@ -36,10 +40,19 @@ pub type Watches = Sharing<DatabaseId, Watch>;
 #[derive(Default)]
 pub struct Watch {
     /// The latest look, and its number.
-    seen: watch::Sender<Option<(u64, Result<Arc<Tip>>)>>,
+    seen: watch::Sender<Option<(u64, Result<Look>)>>,
+    /// Tells of each look that has found something new, and of each that follows a word or its time-out. So a poll's token
+    /// is checked every few seconds.
+    news: watch::Sender<()>,
     looks_begun: parking_lot::Mutex<u64>,
     look_wanted: Notify,
     busy_until: Mutex<Option<Instant>>,
+}
+
+#[derive(Clone)]
+struct Look {
+    tip: Arc<Tip>,
+    halt: Option<Halt>,
 }
 
 /// Keeps a poll's watch until its answer has had its turn.
@@ -78,10 +91,15 @@ impl Puller<'_> {
         patience: Duration,
         is_news: impl Fn(&Tip) -> bool,
     ) -> Result<(Arc<Tip>, Poll)> {
-        Box::pin(self.gateway.require_readable(self.grant, row)).await?;
+        let require_readable = async |row: &Row, halt| {
+            Box::pin(self.gateway.require_readable_under(self.grant, row, async { Ok(halt) })).await
+        };
+        // The first look tells of any halt.
+        require_readable(row, None).await?;
         let (gateway, deadline) = (self.gateway, Instant::now() + patience);
         let (watch, is_new) = gateway.copies.watches.join(row.id, Watch::default);
         let (mut looks, earlier) = (watch.seen.subscribe(), *watch.looks_begun.lock());
+        let mut news = watch.news.subscribe();
         let mut resolved = row.version;
         match is_new {
             true => gateway.node.network.executor().spawn(keep(
@@ -96,15 +114,16 @@ impl Puller<'_> {
         let late = |_| Failure::unavailable("the database's newest commit wasn't found in time");
         timeout_at(deadline + gateway.hold_time(), look).await.map_err(late)?;
         loop {
-            let tip = looks.borrow_and_update().clone().expect("there has been a look").1?;
+            news.mark_unchanged();
+            let Look { tip, halt } = looks.borrow().clone().expect("there has been a look").1?;
             // A watch follows an id, but a request reaches only the database that has its name.
             let id_by_name = async || gateway.routes.row(self.to).await.map(|row| row.id);
             if tip.row.version > resolved && Box::pin(id_by_name()).await? != tip.row.id {
                 return Err(foreign_copy());
             }
             resolved = tip.row.version;
-            Box::pin(self.gateway.require_readable(self.grant, &tip.row)).await?;
-            let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(looks.changed()));
+            require_readable(&tip.row, halt).await?;
+            let next = timeout_at(deadline, gateway.leaving.run_until_cancelled(news.changed()));
             if is_news(&tip) || !matches!(next.await, Ok(Some(_))) {
                 return Ok((tip, Poll(watch)));
             }
@@ -122,15 +141,23 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
             *begun += 1;
             *begun
         };
-        let tip = Box::pin(async { gateway.tip(gateway.reread(&row).await?).await.map(Arc::new) }).await;
+        let look = async {
+            let tip = gateway.tip(gateway.reread(&row).await?).await?;
+            Ok(Look { halt: gateway.halt(&tip.row).await?, tip: tip.into() })
+        };
+        let look = Box::pin(look).await;
         let others = watch.seen.receiver_count().saturating_sub(1) as u32;
-        watch.seen.send_replace(Some((number, tip.clone())));
-        if let Ok(tip) = tip {
+        watch.seen.send_replace(Some((number, look.clone())));
+        if !matches!(look, Ok(Look { halt: None, .. })) {
+            watch.news.send_replace(());
+        }
+        if let Ok(Look { tip, .. }) = look {
             let has_moved = told.replace(tip.newest) != Some(tip.newest);
             if std::mem::replace(&mut version, tip.row.version) != version
                 || has_moved
                 || word.is_terminated()
             {
+                watch.news.send_replace(());
                 word.set(await_word(&gateway, tip).fuse());
             }
             if has_moved && others > 0 {

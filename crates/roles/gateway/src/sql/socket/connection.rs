@@ -32,8 +32,6 @@ const STREAM_REQUESTS: usize = 4;
 /// The other requests in flight hold at most this much, and reading stops until some are answered. The rest of a
 /// large one is charged to the gateway's budget, so that one alone can't stop the socket.
 const IN_FLIGHT_BYTES: usize = 8 << 20;
-/// What a stream with no request takes.
-const STREAM_BYTES: usize = 4096;
 const MESSAGES_PER_TURN: u64 = 16;
 const CLOSE_REASON_BYTES_MAX: usize = 123;
 const FAREWELL_TIME: Duration = Duration::from_secs(1);
@@ -62,7 +60,7 @@ pub struct Connection {
     socket: Arc<Socket>,
     /// From the latest `hello`. It is checked again for each request.
     token: Option<(Arc<str>, Payer)>,
-    streams: HashMap<i32, (Queue, Charge)>,
+    streams: HashMap<i32, Queue>,
     refused_streams: HashSet<i32>,
     /// The latest to be opened, until it has had a request.
     new_stream: Option<i32>,
@@ -75,7 +73,7 @@ pub struct Connection {
 
 #[derive(Clone)]
 struct Queue {
-    jobs: mpsc::UnboundedSender<Job>,
+    jobs: mpsc::UnboundedSender<Box<Job>>,
     /// For the requests that needn't wait for room.
     turns: Arc<Semaphore>,
 }
@@ -226,7 +224,10 @@ impl Connection {
                     turn => turn,
                 };
                 let pong = *self.socket.pong.borrow();
-                stream.jobs.send(Job { request_id, token, work, meant, pong, share: (allowed, charge) }).ok();
+                stream
+                    .jobs
+                    .send(Job { request_id, token, work, meant, pong, share: (allowed, charge) }.into())
+                    .ok();
             }
         }
         Ok(())
@@ -250,10 +251,8 @@ impl Connection {
                     self.refused_streams.insert(stream_id);
                     return Ok(Sorted::Answered(Err(too_many_streams())));
                 }
-                let charge = self.socket.keep(payer, STREAM_BYTES).map_err(Closing::busy)?;
-                let (jobs, turns) =
-                    (Stream::start(self.socket.clone()), Semaphore::new(STREAM_REQUESTS).into());
-                self.streams.insert(stream_id, (Queue { jobs, turns }, charge));
+                let jobs = Stream::start(self.socket.clone(), payer).map_err(Closing::busy)?;
+                self.streams.insert(stream_id, Queue { jobs, turns: Semaphore::new(STREAM_REQUESTS).into() });
                 self.new_stream = Some(stream_id);
                 self.socket.is_ahead.store(false, Relaxed);
                 Sorted::Answered(Ok(SocketResponse::OpenStream))
@@ -310,7 +309,7 @@ impl Connection {
                 _ => Err(too_many_streams()),
             }));
         }
-        let stream = self.streams.get(&stream_id).map(|(stream, _)| stream);
+        let stream = self.streams.get(&stream_id);
         let stream =
             stream.ok_or_else(|| Closing::violation(format_args!("stream {stream_id} is not open")))?;
         let (work, inlined_bytes) = match inlined {

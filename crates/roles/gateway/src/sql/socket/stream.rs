@@ -12,8 +12,9 @@ use tokio::sync::mpsc;
 use super::django::DjangoGuard;
 use super::{Share, Socket};
 use crate::auth::Grant;
-use crate::body::{Charge, chew};
+use crate::body::{Charge, Payer, chew};
 use crate::failure::{Failure, Result};
+use crate::meter::Till;
 use crate::routing::Meant;
 use crate::sql::forward::Sender;
 use crate::sql::outline::{self, Walk};
@@ -93,8 +94,18 @@ enum Done {
     Text(String),
 }
 
+/// What a stream takes beside its future: its task, its channel, its baton and its token's grant.
+const TASK_BYTES: usize = 3 << 10;
+
+fn size_of_output<A, B, T>(_: fn(A, B) -> T) -> usize {
+    size_of::<T>()
+}
+
 pub struct Stream {
     socket: Arc<Socket>,
+    /// It counts only answers that come from a compute.
+    till: Till,
+    _charge: Charge,
     baton: Option<String>,
     state: StreamState,
     /// The ping that went out just before the latest answer that left the stream's transaction forfeited.
@@ -105,8 +116,8 @@ pub struct Stream {
     grant: Option<Grant>,
     /// As of when the latest request arrived.
     meant: Meant,
-    /// Its id, and its entries until they fail.
-    cursor: Option<(i32, Option<Cursor>)>,
+    /// Its id, its entries until they fail, and whether those only tell of a refusal.
+    cursor: Option<(i32, Option<Cursor>, bool)>,
     django: DjangoGuard,
 }
 
@@ -115,11 +126,16 @@ pub fn no_cursor(id: i32) -> Error {
 }
 
 impl Stream {
-    pub fn start(socket: Arc<Socket>) -> mpsc::UnboundedSender<Job> {
+    /// The stream pays for itself until it has ended, which may be long after its client has closed it.
+    /// Its jobs are boxed, since a channel keeps room for dozens.
+    pub fn start(socket: Arc<Socket>, payer: Payer) -> Result<mpsc::UnboundedSender<Box<Job>>> {
+        let charge = socket.keep(payer, size_of_output(Self::run) + TASK_BYTES)?;
         let (sender, jobs) = mpsc::unbounded_channel();
         let gateway = socket.gateway.clone();
         let (state, forfeited_at, manner) = Default::default();
         let stream = Self {
+            till: socket.till.beside(),
+            _charge: charge,
             socket,
             baton: None,
             state,
@@ -132,14 +148,15 @@ impl Stream {
         };
         // Boxed, or each step of spawning would copy its kilobytes.
         gateway.node.network.executor().spawn(gateway.tasks.track_future(Box::pin(stream.run(jobs))));
-        sender
+        Ok(sender)
     }
 
-    async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
+    async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Box<Job>>) {
         let mut next = jobs.recv().await;
         while let Some(Job { request_id, token, mut work, meant, pong, mut share }) =
-            next.filter(|_| !self.socket.outbox.is_closed())
+            next.filter(|_| !self.socket.outbox.is_closed()).map(|job| *job)
         {
+            self.till.set_waived(true);
             (self.meant, next) = (meant, jobs.try_recv().ok());
             work = self.django.vet(work);
             // The engine must see these together with a close that the client has sent right behind them.
@@ -150,7 +167,7 @@ impl Stream {
                     Err(error) => work = work.refused(error),
                 }
             }
-            let is_last = matches!(next, Some(Job { work: Work::Close, .. }));
+            let is_last = matches!(next.as_deref(), Some(Job { work: Work::Close, .. }));
             let expects_transaction = self.state.standing.is_forfeited() && pong < self.forfeited_at;
             self.manner = Manner { expects_transaction, ..Manner::of_version(self.socket.is_blind) };
             self.state = self.state.step(self.manner.dialect, Event::Request { expects_transaction }).0;
@@ -162,7 +179,7 @@ impl Stream {
                 Err(error) => encode(Err(error)),
             };
             share.1.end_parsing();
-            self.socket.till.count(message.len());
+            self.till.count(message.len());
             if self.state.standing.is_forfeited() {
                 self.forfeited_at = self.socket.ping().await;
             }
@@ -175,7 +192,10 @@ impl Stream {
     }
 
     /// The stream's next request, if the client sent that before it could have had an answer.
-    async fn sent_already(&self, jobs: &mut mpsc::UnboundedReceiver<Job>) -> Result<Option<Job>, Error> {
+    async fn sent_already(
+        &self,
+        jobs: &mut mpsc::UnboundedReceiver<Box<Job>>,
+    ) -> Result<Option<Box<Job>>, Error> {
         let (ping, mut pongs) = (self.socket.ping().await, self.socket.pong.subscribe());
         let unanswered = || {
             Failure::unavailable("this request did not run, since the client hasn't answered a ping").into()
@@ -244,12 +264,12 @@ impl Stream {
                     Err(failure) => return self.failed(failure, Some(outline)).map(Done::Response),
                 };
                 self.take_baton(start.baton);
-                self.cursor = Some((cursor_id, Some(cursor)));
+                self.cursor = Some((cursor_id, Some(cursor), self.till.is_waived()));
                 Ok(SocketResponse::OpenCursor)
             }
             Work::FetchCursor { cursor_id, max_count } => self.fetch(cursor_id, max_count, charge).await,
             Work::CloseCursor { cursor_id } => {
-                self.cursor.take_if(|(open, _)| *open == cursor_id);
+                self.cursor.take_if(|(open, ..)| *open == cursor_id);
                 Ok(SocketResponse::CloseCursor)
             }
             Work::Close => {
@@ -266,16 +286,19 @@ impl Stream {
         max_count: u32,
         charge: &mut Charge,
     ) -> Result<SocketResponse, Error> {
-        let (_, slot) = self
+        let (_, slot, is_refused) = self
             .cursor
             .as_mut()
-            .filter(|(open, _)| *open == cursor_id)
+            .filter(|(open, ..)| *open == cursor_id)
             .ok_or_else(|| no_cursor(cursor_id))?;
         let Some(cursor) = slot else {
             return Ok(SocketResponse::FetchCursor { entries: Vec::new(), done: true });
         };
         Ok(match cursor.fetch(max_count as usize, charge).await {
-            Ok(entries) => SocketResponse::FetchCursor { entries, done: cursor.is_done() },
+            Ok(entries) => {
+                self.till.set_waived(entries.is_empty() || *is_refused);
+                SocketResponse::FetchCursor { entries, done: cursor.is_done() }
+            }
             Err(failure) => {
                 *slot = None;
                 let entries = self.failed(failure, None).err().map(|error| CursorEntry::Error { error });
@@ -286,12 +309,12 @@ impl Stream {
 
     async fn authorize(&mut self, token: &str) -> Result<Translator<'_>> {
         let grant = self.socket.gateway.authority.authenticate_sql(&self.socket.place, token).await?;
-        translator(&self.socket, self.grant.insert(grant), self.meant, self.manner)
+        translator((&self.socket, &self.till), self.grant.insert(grant), self.meant, self.manner)
     }
 
     /// As under the token of the last request that was sent on.
     fn last_translator(&self) -> Option<Translator<'_>> {
-        translator(&self.socket, self.grant.as_ref()?, self.meant, self.manner).ok()
+        translator((&self.socket, &self.till), self.grant.as_ref()?, self.meant, self.manner).ok()
     }
 
     fn failed(
@@ -356,7 +379,7 @@ impl Stream {
 }
 
 fn translator<'a>(
-    socket: &'a Socket,
+    (socket, till): (&'a Socket, &'a Till),
     grant: &'a Grant,
     meant: Meant,
     manner: Manner,
@@ -370,6 +393,6 @@ fn translator<'a>(
         min_position: socket.min_position,
         allowance: &socket.allowance,
         sender: Sender::Socket(&socket.closed),
-        till: Some(&socket.till),
+        till: Some(till),
     })
 }

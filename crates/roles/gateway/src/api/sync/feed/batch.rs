@@ -1,6 +1,8 @@
 //! Reads one answer's worth of changes, once for all who want the same, away from the threads that serve SQL.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,34 +15,30 @@ use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::leftovers::Leftovers;
+use super::room::{Room, USUAL_BYTES_MAX};
 use crate::api::sync::source::Source;
 use crate::api::sync::{Copier, Tip};
+use crate::body::chew;
 use crate::failure::{Failure, Result};
+use crate::memory::{Memory, TEAMS_SERVED_MIN};
 use crate::sharing::{Shared, Sharing};
+use crate::transfers::PULL_CACHE_BYTES;
 
-/// Each takes up to about 25 MB, beside its large rows.
 const READS_AT_ONCE_MAX: usize = 64;
-/// Each has a thread to itself.
-const FILTERS_AT_ONCE_MAX: usize = 16;
+/// For a read's pages, its run of commits and the cache that a pull has, beside its answer and its large rows.
+const BYTES_A_READ: usize = 24 << 20;
 /// A browser can write a costly filter, so those get only one of a team's turns.
 const COSTLY_AT_ONCE_MAX: usize = TEAMS_SERVED_MIN;
 /// With those that wait, since they hold their rows meanwhile.
 const COSTLY_CALLS_MAX: usize = 8 * TEAMS_SERVED_MIN;
 const HELD_BYTES_MAX: usize = 512 << 20;
-const TEAMS_SERVED_MIN: usize = 4;
-/// A row is held as it was and as it is, and each again in JSON, where a control character takes six bytes.
-const COPIES_OF_A_ROW: usize = 14;
-/// Only a large row makes a longer one.
-const USUAL_ANSWER_BYTES_MAX: usize = 8 << 20;
 /// A sleeping database's records are expanded an epoch at a time, so a cache that can't hold those reads them for each page.
-const CACHED_BYTES_A_STORED_BYTE: u64 = 32;
-/// The first is what a local copy's pull has anyway.
-const CACHE_BYTES: [u64; 2] = [8 << 20, 256 << 20];
-const ALL_CACHES_BYTES_MAX: usize = 2 << 30;
+const CACHED_BYTES_A_STORED_BYTE: usize = 32;
+const CACHE_BYTES_MAX: usize = 256 << 20;
 /// For a consumer that has more to read.
 const CACHE_LINGERS: Duration = Duration::from_secs(2);
 /// A page server works on several calls at once.
@@ -59,7 +57,7 @@ pub struct Asked {
 pub enum Content {
     /// In JSON, with commas between, and when the first was committed.
     Transactions(Bytes, Option<Timestamp>),
-    Rows(Arc<(Rows, Permit)>),
+    Rows(Arc<(Rows, Room)>),
 }
 
 #[derive(Clone)]
@@ -72,40 +70,41 @@ pub struct Batch {
 
 /// An eviction ends the use of what was cached before it.
 type CacheKey = (DatabaseId, Option<Timestamp>);
-type Cache = OnceCell<(Store, Permit)>;
+type Cache = std::sync::OnceLock<(Store, Permit)>;
 type Key = (DatabaseId, History, Position, Asked);
 
 pub struct Feeds {
     batches: Sharing<Key, OnceCell<Result<Batch>>>,
     definitions: Definitions,
     reads: Shares,
-    filters: Shares,
     costly_filters: Shares,
     costly_calls: Shares,
-    /// Large rows while they are read, and answers until their clients have taken them.
+    /// Answers, until their clients have taken them.
     held_bytes: Shares,
     /// Rows that wait to be filtered. Those that hold this wait for `held_bytes`, and never the other way round.
     row_bytes: Shares,
+    /// What large rows and schemas add to either.
+    large_bytes: Shares,
     caches: Sharing<CacheKey, Cache>,
     cache_bytes: Shares,
     leftovers: Leftovers,
 }
 
-impl Default for Feeds {
-    fn default() -> Self {
+impl Feeds {
+    pub fn new(memory: &Memory) -> Self {
         let shares = |all| Shares::new(all, all / TEAMS_SERVED_MIN);
         Self {
             batches: Sharing::default(),
             definitions: Definitions::default(),
             caches: Sharing::default(),
-            leftovers: Leftovers::default(),
-            reads: shares(READS_AT_ONCE_MAX),
-            filters: shares(FILTERS_AT_ONCE_MAX),
+            leftovers: Leftovers::new(memory.pool_for_caches(2)),
+            reads: memory.pool(READS_AT_ONCE_MAX, BYTES_A_READ),
             costly_filters: shares(COSTLY_AT_ONCE_MAX),
             costly_calls: shares(COSTLY_CALLS_MAX),
-            held_bytes: shares(HELD_BYTES_MAX),
-            row_bytes: shares(HELD_BYTES_MAX),
-            cache_bytes: shares(ALL_CACHES_BYTES_MAX),
+            held_bytes: memory.pool(HELD_BYTES_MAX, 1),
+            row_bytes: memory.pool(HELD_BYTES_MAX, 1),
+            large_bytes: memory.pool_for_giants(),
+            cache_bytes: memory.pool_for_caches(4),
         }
     }
 }
@@ -115,19 +114,9 @@ impl From<Error> for Failure {
         match error {
             Error::Damaged(_) => Self::damaged(error),
             Error::NoSuchPlace | Error::Shape(_) => Self::bad_request(error),
+            Error::Crowded(_) => Self::overloaded(error, 5000),
             Error::Schema(_) => Self::conflict("CONFLICT", error),
         }
-    }
-}
-
-struct Held {
-    json: Vec<u8>,
-    _room: Permit,
-}
-
-impl AsRef<[u8]> for Held {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
     }
 }
 
@@ -154,20 +143,49 @@ impl Copier {
     }
 
     async fn read_batch(&self, row: &Row, to: Position, asked: &Asked) -> Result<Batch> {
+        let Feeds { held_bytes, row_bytes, large_bytes, .. } = &self.copies.feeds;
+        let pools = [if asked.is_for_shapes { row_bytes } else { held_bytes }, large_bytes];
+        let lacking = AtomicUsize::new(0);
+        let (content, place) = loop {
+            let room = Room::take(self, pools, row, USUAL_BYTES_MAX + lacking.swap(0, Relaxed)).await?;
+            match self.read_within(room, &lacking, row, to, asked).await {
+                Err(_) if lacking.load(Relaxed) > 0 => {}
+                read => break read?,
+            }
+        };
+        Ok(Batch { content, place, row: self.reread(row).await?.into() })
+    }
+
+    /// If it fails for want of room, `lacking` has how much it needs beyond the usual.
+    async fn read_within(
+        &self,
+        room: Room,
+        lacking: &AtomicUsize,
+        row: &Row,
+        to: Position,
+        asked: &Asked,
+    ) -> Result<(Content, Place)> {
         let Feeds { definitions, reads, leftovers, .. } = &self.copies.feeds;
-        let cache = self.cache_for_changes(row).await?;
-        let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
-        let turn = self.turn(reads.of(row.tenant()), "reads of changed rows").await?;
-        let past =
-            Past { gateway: self, row, source: self.source_with(row, store).await?, room: Mutex::default() };
+        let _turn = self.turn(reads.of(row.tenant()), "reads of changed rows").await?;
         let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
+        let snapshot = Place::snapshot(from.as_ref(), to);
+        // A sleeping database's newest state has no records to expand.
+        let cache = if snapshot == Some(to) { None } else { self.cache_for_changes(row) };
+        let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
+        let past = Past {
+            gateway: self,
+            row,
+            source: self.source_with(row, store).await?,
+            room: room.into(),
+            lacking,
+        };
         let mut left = leftovers.take(row, row.tenant(), from.as_ref());
         let (content, place) = if asked.is_for_shapes {
-            let mut rows = Rows::new(asked.limit as usize, Place::snapshot(from.as_ref(), to));
+            let mut rows = Rows::new(asked.limit as usize, snapshot);
             let place =
                 tidewell_feed::read(&past, definitions, &wanted, from, &mut left.known, &mut rows).await?;
-            drop(past);
-            let room = self.room_in(&self.copies.feeds.row_bytes, row, rows.bytes).await?;
+            let mut room = past.room.into_inner();
+            room.shrink_to(rows.bytes);
             (Content::Rows(Arc::new((rows, room))), place)
         } else {
             let mut transactions =
@@ -176,9 +194,7 @@ impl Copier {
                 tidewell_feed::read(&past, definitions, &wanted, from, &mut left.known, &mut transactions)
                     .await?;
             let Transactions { json, first_at, .. } = transactions;
-            // A large answer keeps its row's room, or else each read in turn could make one, and then wait with it in hand.
-            let kept = past.room.into_inner().filter(|_| json.len() > USUAL_ANSWER_BYTES_MAX);
-            (Content::Transactions(self.hold_answer(row, json, kept.map(|it| it.1)).await?, first_at), place)
+            (Content::Transactions(past.room.into_inner().hold(json), first_at), place)
         };
         if !place.is_at(to) {
             leftovers.keep(row, &place, left);
@@ -189,18 +205,7 @@ impl Copier {
                 drop(cache);
             });
         }
-        drop(turn);
-        Ok(Batch { content, place, row: self.reread(row).await?.into() })
-    }
-
-    /// Counts an answer until its client has taken it.
-    async fn hold_answer(&self, row: &Row, mut json: Vec<u8>, room: Option<Permit>) -> Result<Bytes> {
-        json.shrink_to_fit();
-        let _room = match room {
-            Some(room) => room,
-            None => self.room_for_changes(row, json.len()).await?,
-        };
-        Ok(Bytes::from_owner(Held { json, _room }))
+        Ok((content, place))
     }
 
     /// What a shape makes of the rows.
@@ -208,26 +213,19 @@ impl Copier {
         &self,
         row: &Row,
         shape: &Arc<Shape>,
-        rows: Arc<(Rows, Permit)>,
+        rows: Arc<(Rows, Room)>,
     ) -> Result<Messages<Bytes>> {
+        let Feeds { held_bytes, large_bytes, .. } = &self.copies.feeds;
         let costly_turn =
             if shape.is_costly(&rows.0) { Some(self.turn_for_costly_filter(row).await?) } else { None };
-        let turn = self.turn(self.copies.feeds.filters.of(row.tenant()), "filters of shapes").await?;
-        let room = match rows.0.bytes {
-            ..=USUAL_ANSWER_BYTES_MAX => None,
-            bytes => Some(self.room_for_changes(row, bytes * COPIES_OF_A_ROW / 2).await?),
+        let bytes = shape.bytes_for(&rows.0);
+        Room::require_possible(large_bytes, bytes + rows.1.large.amount())?;
+        let (room, shape) = (Room::take(self, [held_bytes, large_bytes], row, bytes).await?, shape.clone());
+        let filter = move || {
+            let Messages { first_at, json, schema } = shape.messages(&rows.0);
+            Messages { first_at, json: json.map(|json| room.hold(json)), schema }
         };
-        let shape = shape.clone();
-        // The thread keeps the turn and the room, since it goes on if the client leaves.
-        let filtered =
-            tokio::task::spawn_blocking(move || (shape.messages(&rows.0), (turn, costly_turn), room));
-        let (Messages { first_at, json, schema }, _turn, room) =
-            filtered.await.map_err(Failure::unavailable)?;
-        let json = match json {
-            Ok(json) => Ok(self.hold_answer(row, json, room).await?),
-            Err(error) => Err(error),
-        };
-        Ok(Messages { first_at, json, schema })
+        self.on_thread(row, costly_turn, filter).await
     }
 
     async fn turn_for_costly_filter(&self, row: &Row) -> Result<[Permit; 2]> {
@@ -237,38 +235,22 @@ impl Copier {
         Ok([place, self.turn(costly_filters.of(row.tenant()), "costly filters").await?])
     }
 
-    /// Absent if the database has a page server, or is small.
-    async fn cache_for_changes(&self, row: &Row) -> Result<Option<Arc<Shared<CacheKey, Cache>>>> {
-        let stored_bytes =
-            row.head.as_ref().filter(|_| row.page_server.is_none()).map_or(0, |it| it.stored_bytes);
-        let bytes = stored_bytes.saturating_mul(CACHED_BYTES_A_STORED_BYTE).min(CACHE_BYTES[1]);
-        if bytes <= CACHE_BYTES[0] {
-            return Ok(None);
-        }
+    /// Absent if the database has a page server, or is small. It only saves time, so it takes what room is free.
+    fn cache_for_changes(&self, row: &Row) -> Option<Arc<Shared<CacheKey, Cache>>> {
+        let stored_bytes = row.head.as_ref().filter(|_| row.page_server.is_none())?.stored_bytes as usize;
         let Feeds { caches, cache_bytes, .. } = &self.copies.feeds;
-        let (cache, _) = caches.join((row.id, row.extras.evicted_at), OnceCell::new);
-        let make = || async {
-            let room = timeout(self.hold_time(), cache_bytes.of(row.tenant()).take(bytes as usize)).await;
-            let room = room.map_err(|_| {
-                Failure::overloaded("too many sleeping databases' changes are being read", 5000)
-            })?;
-            Ok::<_, Failure>((self.transfers.store_with_cache_of(bytes).for_tenant(row.tenant()), room))
-        };
-        cache.get_or_try_init(make).await?;
-        Ok(Some(cache))
-    }
-
-    async fn room_for_changes(&self, row: &Row, bytes: usize) -> Result<Permit> {
-        self.room_in(&self.copies.feeds.held_bytes, row, bytes).await
-    }
-
-    /// What is too large for a team's share takes all of it.
-    async fn room_in(&self, shares: &Shares, row: &Row, bytes: usize) -> Result<Permit> {
-        let share = shares.of(row.tenant());
-        let room = timeout(self.hold_time(), share.take(bytes.min(HELD_BYTES_MAX / TEAMS_SERVED_MIN))).await;
-        room.map_err(|_| {
-            Failure::overloaded("too many answers with changed rows are being read slowly", 5000)
-        })
+        let (cache, _) = caches.join((row.id, row.extras.evicted_at), Cache::new);
+        if cache.get().is_none() {
+            let (share, wanted) =
+                (cache_bytes.of(row.tenant()), stored_bytes.saturating_mul(CACHED_BYTES_A_STORED_BYTE));
+            let sizes = std::iter::successors(Some(wanted.min(CACHE_BYTES_MAX)), |bytes| Some(bytes / 2));
+            let room = sizes
+                .take_while(|bytes| *bytes > PULL_CACHE_BYTES)
+                .find_map(|bytes| share.try_take(bytes).ok())?;
+            let store = self.transfers.store_with_cache_of(room.amount() as u64).for_tenant(row.tenant());
+            cache.get_or_init(|| (store, room));
+        }
+        Some(cache)
     }
 }
 
@@ -276,8 +258,8 @@ struct Past<'a> {
     gateway: &'a Copier,
     row: &'a Row,
     source: Source<'a>,
-    /// For the largest row so far, and its size.
-    room: Mutex<Option<(usize, Permit)>>,
+    room: Mutex<Room>,
+    lacking: &'a AtomicUsize,
 }
 
 impl tidewell_feed::History for Past<'_> {
@@ -301,14 +283,19 @@ impl tidewell_feed::History for Past<'_> {
         self.source.commits(from, to, bytes_max).await
     }
 
-    async fn make_room(&self, row_bytes: usize) -> Result<()> {
-        // It waits with no room in hand, so that two readers can't wait for each other.
-        let held = self.room.lock().take().filter(|(bytes, _)| *bytes >= row_bytes);
-        let room = match held {
-            Some(held) => held,
-            None => (row_bytes, self.gateway.room_for_changes(self.row, row_bytes * COPIES_OF_A_ROW).await?),
-        };
-        *self.room.lock() = Some(room);
-        Ok(())
+    fn make_room(&self, bytes: usize) -> Result<()> {
+        if self.room.lock().large.try_grow_to(bytes) {
+            return Ok(());
+        }
+        self.lacking.store(bytes, Relaxed);
+        Err(Failure::overloaded("there is no room for a large row", 5000))
+    }
+
+    async fn on_thread<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        self.gateway.on_thread(self.row, (), work).await
+    }
+
+    fn in_one_go<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> T {
+        chew(bytes, work)
     }
 }

@@ -17,8 +17,6 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 /// The rest of each one's room is for its run of commits, and for one fetch.
 const IMAGE_BYTES_MAX: usize = 48 << 20;
 const BYTES_EACH: usize = 64 << 20;
-const ALL_BYTES_MAX: usize = 16 * BYTES_EACH;
-const TEAM_BYTES_MAX: usize = 4 * BYTES_EACH;
 
 /// An eviction ends the use of what was cached before it.
 type Key = (DatabaseId, History, Option<Timestamp>, Place);
@@ -33,17 +31,15 @@ pub struct Leftovers {
     room: Shares,
 }
 
-impl Default for Leftovers {
-    fn default() -> Self {
-        Self { kept: Arc::default(), room: Shares::new(ALL_BYTES_MAX, TEAM_BYTES_MAX) }
-    }
-}
-
 fn key(row: &Row, place: &Place) -> Key {
     (row.id, row.history(), row.extras.evicted_at, place.clone())
 }
 
 impl Leftovers {
+    pub fn new(room: Shares) -> Self {
+        Self { kept: Arc::default(), room }
+    }
+
     /// What an earlier read has left at this place, or else an empty start. That has room if its team has.
     pub fn take(&self, row: &Row, tenant: TeamId, from: Option<&Place>) -> Left {
         from.and_then(|place| self.kept.lock().remove(&key(row, place))).unwrap_or_else(|| {

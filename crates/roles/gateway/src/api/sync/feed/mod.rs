@@ -6,6 +6,7 @@
 mod batch;
 mod cursor;
 mod leftovers;
+mod room;
 mod shape;
 
 use std::sync::Arc;
@@ -211,6 +212,7 @@ impl Puller<'_> {
             Content::Rows(rows) if rows.0.is_empty() && !needs_schema => (None, Ok(Bytes::new()), None),
             Content::Rows(rows) => {
                 let shape = shape.as_ref().expect("rows are read for shapes");
+                self.till.count_rows(rows.0.count());
                 let Messages { first_at, json, schema } =
                     self.gateway.filter(&batch.row, shape, rows).await?;
                 (first_at, json, Some(schema))
