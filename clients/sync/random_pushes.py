@@ -2,25 +2,17 @@
 
 Even seeds use pyturso, and odd ones @tursodatabase/sync. Stock SQLite runs each push's statements as an ordinary client would.
 A push must leave the server with SQLite's rows, or be refused and change nothing. Only an upsert, a REPLACE, a direct write
-to what a trigger writes, or an orphan may be refused. Each seed prints "stored" or "refused", or else what went wrong.
+to what a trigger writes, or an orphan may be refused.
 Seeds from 1000 on write bills, which have UNIQUE columns, and use their keys again.
 """
 
-import json
-import os
 import random
 import re
 import sqlite3
-import subprocess
-import sys
-import tempfile
-import urllib.request
 from contextlib import ExitStack
-from pathlib import Path
 
-URL, TOKEN = os.environ["DATABASE_URL"].rstrip("/"), os.environ["DATABASE_TOKEN"]
-HERE = Path(__file__).resolve().parent
-CLIENTS = [[sys.executable, HERE / "replica.py"], ["node", HERE / "replica.js"]]
+from copies import CLIENTS, Copy, fill, on_server, run_seeds, stored
+
 TABLES = {
     "tasks": "id TEXT PRIMARY KEY, list REFERENCES lists {ON DELETE CASCADE|ON DELETE NO ACTION}, name, done, at, slug, version",
     "lists": "id TEXT PRIMARY KEY, title, n",
@@ -110,65 +102,19 @@ BILLS_WRITES = [
 MAY_BE_REFUSED = "ON CONFLICT|REPLACE|SET n = |INTO log"
 
 
-def on_server(*requests: dict) -> list:
-    body = json.dumps({"requests": [*requests, {"type": "close"}]}).encode()
-    request = urllib.request.Request(
-        f"{URL}/v2/pipeline", body, {"authorization": f"Bearer {TOKEN}"}
-    )
-    with urllib.request.urlopen(request) as answer:
-        return [
-            it["response"].get("result") for it in json.load(answer)["results"][:-1]
-        ]
-
-
-def stored(queries: list[str]) -> list:
-    def plain(value: dict) -> object:
-        return int(value["value"]) if value["type"] == "integer" else value.get("value")
-
-    results = on_server(*({"type": "execute", "stmt": {"sql": it}} for it in queries))
-    return [[list(map(plain, row)) for row in it["rows"]] for it in results]
-
-
-class Copy:
-    def __init__(self, command: list, stack: ExitStack) -> None:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        self.process = stack.enter_context(
-            subprocess.Popen([*command, "turso"], cwd=folder, **pipes)
-        )
-        self.unpushed: list[str] = []
-
-    def ask(self, line: str) -> list | str:
-        """Gives the rows, or an error's message."""
-        print(line, file=self.process.stdin, flush=True)
-        return json.loads(self.process.stdout.readline())
-
-    def do(self, line: str) -> None:
-        answer = self.ask(line)
-        assert answer == [], f"{line}: {answer}"
-
-
 def run(seed: int, stack: ExitStack, story: list[str]) -> str:
     rng = random.Random(seed)
-
-    def fill(template: str) -> str:
-        chosen = re.sub(
-            r"{(.*?)}",
-            lambda it: rng.choice(re.split(r"(?<!\|)\|(?!\|)", it[1])),
-            template,
-        )
-        return re.sub("#", lambda _: str(rng.randrange(10**8, 10**9)), chosen)
-
     has_bills = seed >= BILLS_FROM_SEED
     if has_bills:
         items = rng.sample(BILLS_TRIGGERS, rng.randint(1, 2))
     else:
         items = rng.sample(TRIGGERS, rng.randint(1, 4))
-    triggers = [fill(it) for item in items for it in item]
+    triggers = [fill(rng, it) for item in items for it in item]
     story += triggers
     script = [f"DROP TABLE IF EXISTS {it}" for it in [*TABLES, "search"]]
     script += [
-        f"CREATE TABLE {name} ({fill(columns)})" for name, columns in TABLES.items()
+        f"CREATE TABLE {name} ({fill(rng, columns)})"
+        for name, columns in TABLES.items()
     ]
     script += [
         ROWS,
@@ -197,7 +143,7 @@ def run(seed: int, stack: ExitStack, story: list[str]) -> str:
         copy, ends_in_a_deletion = copies[at], False
         for _ in range(rng.randrange(1, 5)):
             writes = RARE_WRITES if rng.random() < 0.1 else WRITES
-            sql = fill(rng.choice(BILLS_WRITES if has_bills else writes))
+            sql = fill(rng, rng.choice(BILLS_WRITES if has_bills else writes))
             sql = sql.replace("@", str(at))
             story.append(f"{at}: {sql}")
             copy.do(sql)
@@ -231,11 +177,4 @@ def run(seed: int, stack: ExitStack, story: list[str]) -> str:
     return "stored"
 
 
-for seed in range(int(sys.argv[1]), int(sys.argv[2])):
-    story: list[str] = []
-    try:
-        with ExitStack() as stack:
-            outcome: object = run(seed, stack, story)
-    except AssertionError as wrong:
-        outcome = {"seed": seed, "wrong": str(wrong), "story": story}
-    print(json.dumps(outcome), flush=True)
+run_seeds(run)

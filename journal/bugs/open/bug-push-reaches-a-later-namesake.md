@@ -23,4 +23,6 @@ A push has its token, its client's name, a mark and its changes. A pull has the 
 | no first push by such a token under a name that an erased database has had | The catalog would keep each erased name for ever, and it has none of the earlier ones. Each new copy of that name would be refused for good, as after any test that erases its database and makes it again |
 | no push by a token that is older than the database | The admin's is older than all, and signed ones are renewed |
 
-A cure needs the client to send its revision with a push. `a_push_reaches_no_later_database_of_an_erased_ones_name` and `nor_one_whose_mark_has_no_receipt` stay as expected failures.
+Since 0.5.0 the admin's token can't push either, which takes the first rule but for self-signed tokens. Those are what is left. A claim that names the database's id would close that too, and is a new feature.
+
+Otherwise a cure needs the client to send its revision with a push. `a_push_reaches_no_later_database_of_an_erased_ones_name` and `nor_one_whose_mark_has_no_receipt` stay as expected failures.

@@ -4,6 +4,8 @@ Turso's sync sends a copy's changes as an ordinary batch, and Tidewell ran it as
 
 Release 0.4.0 [fires triggers only on the server](triggers-fire-only-on-the-server.md). That replaced the section on triggers below, and the actions that followed a changed key.
 
+Release 0.5.0 runs every change at once, by [one rule](one-rule-for-pushes.md). That replaced the next section too.
+
 ## No effects, until the end
 
 Triggers and the actions of foreign keys are off, and keys are deferred. SQLite has a flag for the actions, but a key keeps the trigger that it has once built, and returns it in spite of the flag. So a patch sets the flag and clears those.

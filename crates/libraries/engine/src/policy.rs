@@ -17,7 +17,7 @@ const SLOW_FUNCTIONS: [&[u8]; 7] =
 const INTEGRITY_CHECKS: [&[u8]; 4] =
     [b"integrity_check", b"quick_check", b"pragma_integrity_check", b"pragma_quick_check"];
 
-const READ_COLUMNS_MAX: usize = 1024;
+pub const READ_COLUMNS_MAX: usize = 1024;
 
 pub fn digest_of_name(name: impl AsRef<[u8]>) -> u64 {
     tidewell_claims::digest(name.as_ref().to_ascii_lowercase())

@@ -41,13 +41,21 @@ pub struct Identity {
     pub plaintext: bool,
     /// Rises with the cluster's version.
     pub versions: watch::Sender<Versions>,
+    /// Whether a caller of this role must wait until the process knows that version.
+    pub waits_for_version: fn(Role) -> bool,
 }
 
 impl Identity {
     /// A tool of this release, which has no role and no folder, and encrypts between machines.
     pub fn new(process: Process, secret: &str) -> Self {
         let keys = Keys::of_secrets(&[secret], None);
-        Self { process, keys, plaintext: false, versions: watch::Sender::default() }
+        Self {
+            process,
+            keys,
+            plaintext: false,
+            versions: watch::Sender::default(),
+            waits_for_version: |_| false,
+        }
     }
 }
 
@@ -186,6 +194,9 @@ impl Handshaker {
         let hello = Hello::decode(&theirs).map_err(io::Error::other)?;
         let role =
             HelloAs::decode(&theirs).ok().filter(|_| keys.role().is_some()).map(|HelloAs(_, role)| role);
+        if my_side == b"acceptor" && role.is_some_and(self.identity.waits_for_version) {
+            _ = self.identity.versions.subscribe().wait_for(|it| it.cluster.is_some()).await;
+        }
 
         let proof = match role {
             Some(_) => keys.prove_role(&[my_side, &mine, &theirs, &session]),

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewell_core::{ClusterId, DiskId, NodeName};
 use tidewell_net::Network;
 use tidewell_store_client::Client;
-use tidewell_wire::fleet::{Fleet, HEARTBEAT_INTERVAL, NodeInfo, Suspect, Vitals, heartbeat_interval};
+use tidewell_wire::fleet::{Fleet, HEARTBEAT_INTERVAL, NodeInfo, Role, Suspect, Vitals, heartbeat_interval};
 use tidewell_wire::row::Process;
 use tokio::sync::{Notify, watch};
 
@@ -84,8 +84,9 @@ impl Node {
 
     pub(crate) fn vitals(&self) -> Vitals {
         let vitals = self.vitals.get().map(|source| source()).unwrap_or_default();
+        let has_version = self.knows_version() || self.info.role == Role::Catalog;
         Vitals {
-            ready: vitals.ready && self.store_check.lets_work() && self.clock.is_set(),
+            ready: vitals.ready && has_version && self.store_check.lets_work() && self.clock.is_set(),
             millicores: self.cpu.millicores(),
             version: env!("CARGO_PKG_VERSION").into(),
             versions: Some(self.versions()),

@@ -82,6 +82,12 @@ impl Node {
                 keys: credentials.link_keys()?,
                 plaintext: args.plaintext,
                 versions: watch::Sender::new(versions),
+                // Log nodes compare their rosters before their first heartbeat.
+                waits_for_version: match role {
+                    Role::Compute | Role::Page => |caller| caller != Role::Catalog,
+                    Role::Log => |caller| !matches!(caller, Role::Catalog | Role::Log),
+                    Role::Gateway | Role::Catalog | Role::Store => |_| false,
+                },
             },
         );
         let fleet = watch::Sender::default();

@@ -60,6 +60,9 @@ impl Node {
             return Some("it is draining\n");
         }
         if !has_been_healthy.load(Ordering::Relaxed) {
+            if is_gateway && !self.knows_version() {
+                return Some("it has yet to hear the cluster's version\n");
+            }
             if is_gateway && !(self.reports() && self.reaches_a_compute().await) {
                 return Some("no compute has answered it yet\n");
             }

@@ -1,11 +1,15 @@
 //! The cluster's version, as this node's folder records it. An older release refuses the folder by that record, before
 //! it could take newer files for damaged ones.
+//!
+//! A node with a new folder can't know which formats and rules hold. Until it has heard, it isn't ready, and it answers only
+//! the catalog's members.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewell_core::Format;
-use tidewell_wire::version::{ClusterVersion, Version, Versions};
+use tidewell_wire::catalog::Answer;
+use tidewell_wire::version::{ClusterVersion, ReadVersion, Version, Versions};
 use tokio::sync::watch;
 
 use crate::disk::{outwait_full_disk, write_atomically};
@@ -44,14 +48,17 @@ fn require_fit(versions: &Versions, cluster: ClusterVersion) {
 
 /// Records each rise that the catalog's leader tells of. A write that fails is tried again after the next heartbeat.
 pub async fn remember(node: Arc<Node>, mut heard: watch::Receiver<Option<ClusterVersion>>) {
+    let mut recorded = recorded_version(&node.args.data_dir).ok().flatten();
     while heard.changed().await.is_ok() {
         let Some(told) = *heard.borrow_and_update() else { continue };
-        let versions = node.versions();
-        let cluster = versions.cluster.map_or(told, |recorded| recorded.merged(told));
-        require_fit(&versions, cluster);
-        if versions.cluster != Some(cluster) && node.record(FILE, &cluster).await {
-            node.network.identity().versions.send_replace(Versions { cluster: Some(cluster), ..versions });
-            node.refresh_fleet();
+        let cluster = recorded.map_or(told, |recorded| recorded.merged(told));
+        require_fit(&node.versions(), cluster);
+        if recorded != Some(cluster) && node.record(FILE, &cluster).await {
+            recorded = Some(cluster);
+        }
+        // On a full disk it is enough that the folder already refuses older releases.
+        if recorded.is_some_and(|it| it.required == cluster.required) {
+            node.use_version(cluster);
         }
     }
 }
@@ -59,5 +66,27 @@ pub async fn remember(node: Arc<Node>, mut heard: watch::Receiver<Option<Cluster
 impl Node {
     pub fn versions(&self) -> Versions {
         *self.network.identity().versions.borrow()
+    }
+
+    pub fn knows_version(&self) -> bool {
+        self.versions().cluster.is_some()
+    }
+
+    /// Has a gateway use the version at once, without waiting for a heartbeat or for its disk. It keeps no data there.
+    pub async fn ask_version(&self) -> Answer<ClusterVersion> {
+        let cluster = self.catalog.call(&ReadVersion).await?;
+        require_fit(&self.versions(), cluster);
+        self.use_version(cluster);
+        Ok(cluster)
+    }
+
+    fn use_version(&self, cluster: ClusterVersion) {
+        let raise = |versions: &mut Versions| {
+            let raised = versions.cluster.map_or(cluster, |it| it.merged(cluster));
+            versions.cluster.replace(raised) != Some(raised)
+        };
+        if self.network.identity().versions.send_if_modified(raise) {
+            self.refresh_fleet();
+        }
     }
 }

@@ -1,136 +1,167 @@
-//! Runs a push's changes in order, with the server's [triggers](super::triggers) on.
+//! Runs a push's changes at once and in order, with the server's triggers and its keys' actions on.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tidewell_engine::Effects;
 use tidewell_hrana::{Error, Stmt, StmtResult};
 use tidewell_sql_text::{Kind, TableChange, only_statement};
-use tidewell_sqlite::sys::SQLITE_DELETE;
+use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
 
-use super::actions::Later;
-use super::change::{self, Change, sql_of};
-use super::displaced::Displaced;
-use super::triggers::Triggers;
+use crate::change::{self, Change, sql_of, with_clause};
 use crate::pushing::Pushing;
 use crate::refusal::refusal;
+use crate::rowids;
 use crate::steps::Steps;
+use crate::table::{Table, for_each_child};
+use crate::triggers::Triggers;
+use crate::upserts::Upsert;
 
 /// One piece's changes, as they run.
 pub struct Changes<'r> {
     request: &'r mut dyn Steps,
     pushing: &'r mut Pushing,
     triggers: Triggers,
-    /// What the connection allows. Changing that costs it its prepared statements.
-    effects: Effects,
-    /// Present if the schema has triggers, and this is the last piece.
-    later: Option<Later>,
+    tables: BTreeMap<String, Arc<Table>>,
 }
 
 impl<'r> Changes<'r> {
-    /// `last` has the changes of the push's last piece, if this is that.
-    pub fn begin(
-        request: &'r mut dyn Steps,
-        pushing: &'r mut Pushing,
-        last: Option<&[(usize, &Stmt)]>,
-    ) -> Result<Self, Error> {
-        request.connection().allow(Effects::Triggers);
-        request.connection().handle().defer_keys();
+    pub fn begin(request: &'r mut dyn Steps, pushing: &'r mut Pushing) -> Result<Self, Error> {
+        let (connection, lag) = (request.connection(), pushing.lag.clone());
+        connection.handle().watch_effects(Some(Box::new(move |effect| lag.lock().add(effect))));
+        connection.forget_programs();
+        connection.handle().defer_keys();
         let triggers = request.between_steps(Triggers::read)?;
-        let later = last
-            .filter(|_| !triggers.is_empty())
-            .map(|stmts| request.between_steps(|connection| pushing.actions.survey(connection, stmts)));
-        Ok(Self { later: later.transpose()?, request, pushing, triggers, effects: Effects::Triggers })
+        Ok(Self { request, pushing, triggers, tables: BTreeMap::new() })
     }
 
-    fn allow(&mut self, effects: Effects) {
-        if std::mem::replace(&mut self.effects, effects) != effects {
-            self.request.connection().allow(effects);
-        }
+    /// Does some `work` under fewer effects. That costs the connection its prepared statements.
+    fn with_only<T>(
+        &mut self,
+        effects: Effects,
+        work: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.request.connection().allow(effects);
+        let done = work(self)?;
+        self.request.require_transaction()?;
+        self.request.connection().allow(Effects::TriggersAndActions);
+        Ok(done)
     }
 
-    /// Runs the change of a step. The `next` one may insert the key that this deletes.
-    pub fn run(&mut self, (step, stmt): (usize, &Stmt), next: Option<&Stmt>) -> Result<StmtResult, Error> {
+    pub fn run(&mut self, step: usize, stmt: &Stmt) -> Result<StmtResult, Error> {
         self.request.reach(step);
+        self.pushing.lag.lock().advance();
         let sql = only_statement(sql_of(stmt))?;
         let result = match Change::parse(sql, &stmt.args) {
-            Some(change) => self.change_row(step, (&change, stmt), next)?,
+            Some(change) => self.change_row(&change, stmt).map_err(|error| self.triggers.explain(error))?,
             None => self.run_other(sql, stmt)?,
         };
-        let garbled = &mut self.pushing.garbled;
+        self.request.require_transaction()?;
+        let Pushing { lag, deletions, garbled, .. } = self.pushing;
+        lag.lock().require_no_followers()?;
+        deletions.require_apart(&lag.lock().deleted_by_triggers)?;
         self.request.between_steps(|connection| garbled.note_values(connection, sql, &stmt.args))?;
         Ok(result)
     }
 
-    fn change_row(
-        &mut self,
-        step: usize,
-        (change, stmt): (&Change<'_>, &Stmt),
-        next: Option<&Stmt>,
-    ) -> Result<StmtResult, Error> {
-        let table = &change.table;
-        if !self.triggers.know(table) {
-            self.allow(Effects::Triggers);
-            self.request.between_steps(|connection| self.triggers.learn(connection, table))?;
-        }
-        let has_triggers = self.triggers.are_on(table);
-        let next = next.filter(|_| change.action() == SQLITE_DELETE).and_then(Change::of);
-        let insert = next.filter(|next| next.replaces(change));
-        let is_replaced = insert.is_some();
-        // As in a `REPLACE`, nothing fires for the row that goes.
-        let is_quiet = is_replaced && self.triggers.bear_on(table);
-        if let Some(insert) = insert.filter(|_| is_quiet) {
-            let may_be_upsert = self.pushing.may_be_replayed;
-            self.request
-                .between_steps(|connection| self.triggers.judge_pair(connection, &insert, may_be_upsert))?;
-        }
-        self.rule_out_a_replace(change, stmt)?;
-        let (actions, later) =
-            (&mut self.pushing.actions, self.later.as_ref().filter(|_| !is_replaced).map(|it| (it, step)));
-        let departures = actions.departures();
-        let old_row = self.request.between_steps(|connection| actions.before(connection, change, later))?;
-        // What a trigger deletes or changes has its actions at once, unless the change's own must wait.
-        match (is_quiet, actions.departures() > departures) {
-            (true, _) => self.allow(Effects::None),
-            (_, true) => self.allow(Effects::Triggers),
-            _ if has_triggers || !self.triggers.is_empty() && change.action() == SQLITE_DELETE => {
-                self.allow(Effects::TriggersAndActions);
+    fn table(&mut self, name: &str) -> Result<Arc<Table>, Error> {
+        if !self.tables.contains_key(name) {
+            if !self.triggers.is_empty() {
+                self.with_only(Effects::Triggers, |Self { request, triggers, .. }| {
+                    request.between_steps(|connection| triggers.learn(connection, name))
+                })?;
             }
-            _ => {}
+            let table = self.request.between_steps(|connection| Table::of(connection, name))?;
+            self.tables.insert(name.to_owned(), table.into());
         }
-        let Self { request, pushing, triggers, later, .. } = self;
-        let stmt = triggers.judge(*request, (change, stmt), pushing.is_muted)?;
-        let result = request.execute(&stmt)?;
-        request.require_transaction()?;
-        if let Some(deletions) = &mut pushing.deletions {
-            deletions.after(triggers, change, &result)?;
-        }
-        pushing.garbled.after(change, &result)?;
-        request.between_steps(|connection| {
-            pushing.rowids.after(connection, change, &result)?;
-            let is_skipped = change.action() == SQLITE_DELETE && result.affected_row_count == 0;
-            if let Some(later) =
-                later.as_ref().filter(|_| is_skipped && pushing.actions.departures() > departures)
-            {
-                let is_fixed = |column: &str| triggers.leave_alone(table, column);
-                pushing.actions.stay(connection, (table, departures), (later, step), is_fixed)?;
-            }
-            pushing.actions.after(connection, change, old_row, result.last_insert_rowid)
-        })?;
+        Ok(self.tables[name].clone())
+    }
+
+    fn change_row(&mut self, change: &Change<'_>, stmt: &Stmt) -> Result<StmtResult, Error> {
+        let table = self.table(&change.table)?;
+        rowids::require_same_rows(change, &table, &self.triggers)?;
+        self.request.between_steps(|connection| self.triggers.require_not_owned(connection, change))?;
+        let result = match change.action() {
+            SQLITE_DELETE => self.delete(change, stmt, &table)?,
+            SQLITE_INSERT => self.insert(change, stmt, &table)?,
+            _ => self.update(change, stmt, &table)?,
+        };
+        self.request.require_transaction()?;
+        self.pushing.garbled.after(change, &result)?;
+        self.pushing.rowids.after(change, &table, &result);
         Ok(result)
     }
 
-    fn rule_out_a_replace(&mut self, change: &Change<'_>, stmt: &Stmt) -> Result<(), Error> {
-        let displaced = &mut self.pushing.displaced;
-        if change.action() == SQLITE_DELETE {
-            if self.triggers.notice_a_replace(&change.table) {
-                self.request.between_steps(|connection| displaced.note(connection, change, stmt))?;
-            }
-        } else if let Some(deleted) = displaced.take(change) {
-            self.allow(Effects::None);
-            deleted.require_no_conflict(self.request, &change.table, stmt)?;
-            self.allow(Effects::Triggers);
+    fn delete(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
+        let Self { request, pushing: Pushing { lag, displaced, deletions, .. }, triggers, .. } = self;
+        let (name, row) = (&change.table, change.old_identity(&table.key));
+        row.map_or(Ok(()), |row| lag.lock().require_not_spared(name, row))?;
+        request.between_steps(|connection| displaced.note(connection, triggers, (change, stmt), row))?;
+        let result = request.execute(stmt)?;
+        request.require_transaction()?;
+        if result.affected_row_count > 0 {
+            deletions.note(name);
+        } else if triggers.on(name).may_keep_a_row {
+            let spare = |table: &str, key: &[_]| lag.lock().note_spared(table, key);
+            request.between_steps(|connection| for_each_child(connection, change, spare))?;
         }
-        Ok(())
+        row.map_or(Ok(()), |row| lag.lock().note_deletion(name, row))?;
+        Ok(result)
+    }
+
+    fn update(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
+        let (name, old, new) =
+            (&change.table, change.old_identity(&table.key), change.new_identity(&table.key));
+        self.rule_out_a_replace(change, stmt, new)?;
+        let (request, lag) = (&mut *self.request, &self.pushing.lag);
+        if let Some(new) = new.filter(|_| new != old) {
+            lag.lock().take_key(name, new)?;
+        }
+        let Some(row) = old.filter(|&row| lag.lock().knows(name, row)) else {
+            return request.execute(&with_clause(stmt, "ABORT"));
+        };
+        if change.gives_any(&table.set_by_actions) {
+            lag.lock().require_not_spared(name, row)?;
+        }
+        let may_repeat = lag.lock().may_repeat_an_action(change, row);
+        change.set.iter().for_each(|it| lag.lock().catch_up(name, row, &it.0));
+        match request.between_steps(|connection| change.differences(connection, &table.key))? {
+            None => lag.lock().require_not_removed(name, row)?,
+            Some(columns) if may_repeat && columns.is_empty() => {
+                return Ok(StmtResult { affected_row_count: 1, ..StmtResult::default() });
+            }
+            Some(_) => {}
+        }
+        request.execute(&with_clause(stmt, "ABORT"))
+    }
+
+    fn insert(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
+        let (name, identity) = (&change.table, change.new_identity(&table.key));
+        self.rule_out_a_replace(change, stmt, identity)?;
+        let Self { request, pushing: Pushing { lag, .. }, triggers, .. } = self;
+        // An application's own upsert says what it means.
+        let Some(plain) = change.as_plain_insert(stmt) else { return request.execute(stmt) };
+        // Where nothing can tell which columns are set, setting them all is the same.
+        let Some(row) = identity.filter(|&row| triggers.bear_on(name) || lag.lock().knows(name, row)) else {
+            return request.execute(&with_clause(stmt, "ABORT"));
+        };
+        match request.between_steps(|connection| change.differences(connection, &table.key))? {
+            Some(differing) if plain.len() < sql_of(stmt).len() => {
+                Upsert { change, key: &table.key, row, differing }.run(*request, triggers, lag)
+            }
+            _ => {
+                lag.lock().take_key(name, row)?;
+                request.execute(&with_clause(&Stmt { sql: Some(plain.into()), ..stmt.clone() }, "ABORT"))
+            }
+        }
+    }
+
+    fn rule_out_a_replace(&mut self, write: &Change<'_>, stmt: &Stmt, row: Option<u64>) -> Result<(), Error> {
+        let Self { request, pushing, triggers, .. } = self;
+        let deleted = request.between_steps(|it| pushing.displaced.judge(it, triggers, write, row))?;
+        deleted.map_or(Ok(()), |deleted| {
+            self.with_only(Effects::None, |it| deleted.require_no_conflict(it.request, &write.table, stmt))
+        })
     }
 
     /// A change of schema, or SQL that an application has put in a change's place.
@@ -138,35 +169,37 @@ impl<'r> Changes<'r> {
         let kind = Kind::of(sql);
         if matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint) {
             return Err(refusal("one of its changes would end or undo a part of it"));
+        } else if !kind.may_change_schema() {
+            return self.request.execute(stmt);
         }
-        self.allow(Effects::Triggers);
         self.request.between_steps(|connection| self.pushing.garbled.before(connection, sql))?;
-        let result = match self.request.execute(stmt) {
+        // Without actions, a table's rebuild keeps its children.
+        let result = self.with_only(Effects::Triggers, |it| match it.request.execute(stmt) {
             // Another copy has pushed the same column.
             Err(error) if error.message.contains("duplicate column name") && change::adds_column(sql) => {
-                StmtResult::default()
+                Ok(StmtResult::default())
             }
-            result => result?,
-        };
-        self.request.require_transaction()?;
-        if kind.may_change_schema() {
-            self.follow_schema(sql)?;
-        }
+            result => result,
+        })?;
+        self.follow_schema(sql)?;
         Ok(result)
     }
 
     fn follow_schema(&mut self, sql: &str) -> Result<(), Error> {
-        let Pushing { actions, rowids, displaced, garbled, .. } = self.pushing;
-        *displaced = Displaced::default();
-        actions.forget_schema();
-        rowids.forget_schema();
-        if let Some(TableChange::Rename(old, new)) = TableChange::parse(sql) {
-            let (old, new) = (old.name.to_ascii_lowercase(), new.to_ascii_lowercase());
-            actions.rename(&old, &new);
-            rowids.rename(&old, &new);
-            garbled.rename(&old, &new);
+        let Pushing { lag, rowids, displaced, garbled, .. } = self.pushing;
+        displaced.forget_schema();
+        match TableChange::parse(sql) {
+            Some(TableChange::Rename(old, new)) => {
+                let (old, new) = (old.name.to_ascii_lowercase(), new.to_ascii_lowercase());
+                lag.lock().rename(&old, &new);
+                rowids.rename(&old, &new);
+                garbled.rename(&old, &new);
+            }
+            Some(TableChange::Drop(table)) => lag.lock().forget(&table.name.to_ascii_lowercase()),
+            _ => {}
         }
-        (self.triggers, self.later) = (self.request.between_steps(Triggers::read)?, None);
+        self.tables.clear();
+        self.triggers = self.request.between_steps(Triggers::read)?;
         Ok(())
     }
 }

@@ -1,19 +1,14 @@
 //! Takes apart the statements in which a client sends its changes. Names come out in lower case.
 
-use std::collections::BTreeSet;
 use std::ffi::c_int;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use serde::Serialize;
+use sha2::{Digest, Sha256};
 use tidewell_engine::Connection;
 use tidewell_hrana::{Error, Stmt, Value, to_json};
-use tidewell_schema_changes::schema::primary_key;
 use tidewell_sql_text::{TableName, Tokens, quoted, tokens};
 use tidewell_sqlite::sys;
 
-use super::keys::list;
-
-/// Actions as the authorizer has them, each with its table, and its column if it is an update.
-pub type Writes = BTreeSet<(c_int, String, Option<String>)>;
 /// A column, and its value.
 type Part<'a> = (String, &'a Value);
 
@@ -30,18 +25,6 @@ pub struct Change<'a> {
     pub filter: &'a str,
 }
 
-/// What the server has under the key of a change.
-#[derive(PartialEq)]
-pub enum Found {
-    Nothing,
-    /// The row that it deletes.
-    Row,
-    /// A row with the values that it gives.
-    Same,
-    /// A row that differs in these columns.
-    Differs(Vec<String>),
-}
-
 impl<'a> Change<'a> {
     /// `None` for a change of schema, and for most SQL that an application has put in a change's place.
     pub fn parse(sql: &'a str, mut args: &'a [Value]) -> Option<Self> {
@@ -55,10 +38,6 @@ impl<'a> Change<'a> {
         let filter = &sql[rest.clone().nth(1)?.start..];
         let key = parts(&mut rest, ["WHERE", "AND"], &mut args)?;
         rest.next().is_none().then_some(Self { table, row: Vec::new(), set, key, filter })
-    }
-
-    pub fn of(stmt: &'a Stmt) -> Option<Self> {
-        Self::parse(sql_of(stmt), &stmt.args)
     }
 
     /// As the authorizer has it.
@@ -84,93 +63,79 @@ impl<'a> Change<'a> {
         self.values().iter().find(|it| it.0 == column).map(|it| it.1)
     }
 
-    /// What it makes of the `old` values of some columns.
-    pub fn applied(&self, columns: &[String], old: &[Value]) -> Vec<Value> {
-        columns.iter().zip(old).map(|(name, old)| self.given(name).unwrap_or(old).clone()).collect()
-    }
-
     pub fn gives_any(&self, columns: &[String]) -> bool {
         columns.iter().any(|column| self.given(column).is_some())
     }
 
-    /// Whether it inserts the key that `deletion` has deleted. A key with a NULL conflicts with none, so it doesn't count.
-    pub fn replaces(&self, deletion: &Self) -> bool {
-        (deletion.action(), self.action()) == (sys::SQLITE_DELETE, sys::SQLITE_INSERT)
-            && self.table == deletion.table
-            && deletion.key.iter().all(|part| *part.1 != Value::Null && self.row.contains(part))
+    fn named(&self, column: &str) -> Option<&'a Value> {
+        self.key.iter().find(|it| it.0 == column).map(|it| it.1)
     }
 
-    /// The key of the row that it reaches. An insert overwrites the one that has its primary key.
-    fn target(&self, connection: &Connection) -> Result<Vec<Part<'a>>, Error> {
-        if !self.key.is_empty() {
-            return Ok(self.key.clone());
+    /// The hash of the row that it names, in a table with this primary `key`.
+    pub fn old_identity(&self, key: &[String]) -> Option<u64> {
+        self.identity(key, |column| self.named(column))
+    }
+
+    /// The same, once it has run. An inserted key with a NULL conflicts with none, so it names no row.
+    pub fn new_identity(&self, key: &[String]) -> Option<u64> {
+        self.identity(key, |column| {
+            self.given(column).filter(|it| **it != Value::Null).or(self.named(column))
+        })
+    }
+
+    fn identity(&self, key: &[String], value: impl Fn(&str) -> Option<&'a Value>) -> Option<u64> {
+        match key {
+            [] => Some(hash(&[Value::Integer(self.rowid()?)])),
+            _ => Some(hash(&key.iter().map(|it| value(it)).collect::<Option<Vec<_>>>()?)),
         }
-        let part =
-            |name: String| self.given(&name).filter(|it| **it != Value::Null).map(|value| (name, value));
-        Ok(primary_key(connection, "main", &self.table)?
-            .into_iter()
-            .map(part)
-            .collect::<Option<_>>()
-            .unwrap_or_default())
     }
 
-    /// Reads some columns of the row that it is about to reach.
-    pub fn read_before(&self, connection: &Connection, columns: &str) -> Result<Option<Vec<Value>>, Error> {
-        Ok(self.read_all(connection, columns)?.pop())
-    }
-
-    /// The same, once it has run.
-    pub fn read_after(&self, connection: &Connection, columns: &str) -> Result<Option<Vec<Value>>, Error> {
-        let mut key = self.target(connection)?;
-        key.iter_mut().for_each(|part| part.1 = self.given(&part.0).unwrap_or(part.1));
-        Ok(self.read(connection, columns, &key)?.pop())
-    }
-
-    /// The same as [`read_before`](Self::read_before), for an application's own SQL, which may reach several.
-    pub fn read_all(&self, connection: &Connection, columns: &str) -> Result<Vec<Vec<Value>>, Error> {
-        self.read(connection, columns, &self.target(connection)?)
-    }
-
-    fn read(
+    /// Reads some columns of the row that has this `key`.
+    pub fn read(
         &self,
         connection: &Connection,
         columns: &str,
         key: &[Part<'_>],
-    ) -> Result<Vec<Vec<Value>>, Error> {
-        if key.is_empty() {
-            return Ok(Vec::new());
-        }
+    ) -> Result<Option<Vec<Value>>, Error> {
         let find = format!(
-            "SELECT {columns} FROM main.{} WHERE {}",
+            "SELECT {columns} FROM main.{} WHERE {} LIMIT 1",
             quoted(&self.table),
             join(key, " IS ?", " AND ")
         );
-        connection.run_own(&find, &args_of(key))
+        Ok(connection.run_own(&find, &Vec::from_iter(key.iter().map(|it| it.1.clone())))?.pop())
     }
 
-    pub fn find(&self, connection: &Connection) -> Result<Found, Error> {
-        let values = self.values();
-        let columns = if values.is_empty() { "1".into() } else { join(values, "", ", ") };
-        let Some(old) = self.read_before(connection, &columns)? else { return Ok(Found::Nothing) };
-        let places = Vec::from_iter((0..values.len()).filter(|&at| *values[at].1 != old[at]));
-        Ok(match (values, &places[..]) {
-            ([], _) => Found::Row,
-            (_, []) => Found::Same,
-            _ => Found::Differs(places.into_iter().map(|at| values[at].0.clone()).collect()),
-        })
+    /// The columns in which the server's row lacks the values that it gives. `None` if there is no such row.
+    /// It must have an identity under this primary `key`.
+    pub fn differences(&self, connection: &Connection, key: &[String]) -> Result<Option<Vec<String>>, Error> {
+        let inserted = Vec::from_iter(self.row.iter().filter(|it| key.contains(&it.0)).cloned());
+        let (values, key) = (self.values(), if self.key.is_empty() { &inserted } else { &self.key });
+        let old = self.read(connection, &join(values, "", ", "), key)?;
+        Ok(old.map(|old| {
+            values.iter().zip(old).filter(|(it, old)| it.1 != old).map(|it| it.0.0.clone()).collect()
+        }))
     }
 
-    /// A client's upsert, so that it sets only these `columns` of a row that is there. `None` for any other statement.
-    pub fn setting(&self, stmt: &Stmt, columns: &[String]) -> Option<Stmt> {
-        // An application's own upsert says what it means.
-        let sets_all = |it: &(&str, &str)| tokens(it.1).count() + 1 == 6 * self.row.len();
-        let (insert, _) = sql_of(stmt).rsplit_once(" DO UPDATE SET ").filter(sets_all)?;
-        // An update that changes nothing still fires the triggers that name no column.
-        let key = tokens(insert).skip_while(|it| !it.is("CONFLICT")).nth(2).map(|it| [it.name()]);
-        let columns = if columns.is_empty() { &key?[..] } else { columns };
-        let set = list(columns, ", ", |name, _| format!("{name} = excluded.{name}"));
-        Some(Stmt { sql: Some(format!("{insert} DO UPDATE SET {set}")), ..stmt.clone() })
+    /// An insert's text without the clause by which a client sets every column at a conflict. `None` if it has another.
+    pub fn as_plain_insert<'s>(&self, stmt: &'s Stmt) -> Option<&'s str> {
+        let sql = sql_of(stmt);
+        let Some(clause) =
+            tokens(sql).zip(tokens(sql).skip(1)).find(|it| it.0.is("ON") && it.1.is("CONFLICT"))
+        else {
+            return Some(sql);
+        };
+        let (_, set) = sql.rsplit_once(" DO UPDATE SET ")?;
+        (tokens(set).count() + 1 == 6 * self.row.len()).then_some(&sql[..clause.0.start])
     }
+}
+
+/// An insert or an update with `OR` and this word, which also holds in its triggers.
+///
+/// A client doesn't send the program's own. That matters only at a conflict, so `ABORT` is right wherever it succeeds.
+pub fn with_clause(stmt: &Stmt, word: &str) -> Stmt {
+    let sql = sql_of(stmt);
+    let (verb, rest) = sql.split_at(tokens(sql).next().map_or(0, |it| it.end()));
+    Stmt { sql: Some(format!("{verb} OR {word}{rest}")), ..stmt.clone() }
 }
 
 /// The parts' columns, each with a `suffix`.
@@ -178,12 +143,18 @@ fn join(parts: &[Part<'_>], suffix: &str, separator: &str) -> String {
     Vec::from_iter(parts.iter().map(|it| quoted(&it.0) + suffix)).join(separator)
 }
 
-fn args_of(parts: &[Part<'_>]) -> Vec<Value> {
-    parts.iter().map(|it| it.1.clone()).collect()
+/// `item` takes each column's quoted name, and its place.
+pub fn list(columns: &[String], separator: &str, item: impl Fn(String, usize) -> String) -> String {
+    Vec::from_iter(columns.iter().enumerate().map(|(at, name)| item(quoted(name), at))).join(separator)
 }
 
-pub fn hash(values: &[Value]) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(to_json(&values))
+/// Receipts store these, so they never change.
+pub fn digest(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("a digest is longer"))
+}
+
+pub fn hash(value: &impl Serialize) -> u64 {
+    digest(&to_json(value))
 }
 
 pub fn sql_of(stmt: &Stmt) -> &str {

@@ -1,20 +1,20 @@
 //! Stores a [push](tidewell_hrana::push) whole and once, or not at all.
 //!
 //! A push looks like a batch, but it is a list of finished changes. So its foreign keys count only at its end, and its first
-//! failure rolls it back. It leaves the rows that an ordinary client would leave by the same changes, or it stores nothing.
+//! failure rolls it back. Each change runs at once and in order, with its triggers and actions, as an ordinary client's would.
+//! Where its bytes could stand for statements that leave different rows, the push is refused. That goes by whether a trigger
+//! exists, and never by what it would do.
 //!
-//! `repeats` finds what has run before, and `apply` runs the rest. `actions` deals with children whose parents go,
-//! `rowids` with tables that have no key, `triggers` with what those write, `displaced` with the rows that a `REPLACE`
-//! removes, `unmuted` with copies that still run their triggers, and `garbled` with clients' mistakes.
-//! A refused change comes again with every later push, so checks wait for the end if they can, where a further write may have
-//! cured them. See journal/decisions/clients/pushes.md.
+//! `repeats` finds what has run before, and `apply` runs the rest. Four modules each judge one ambiguous form: `upserts` an
+//! insert that finds its key, `displaced` a write after a deletion, `lag` a change that meets the push's own effects, and
+//! `rowids` a change by rowid. `triggers` says what belongs to the server, `unmuted` finds copies that run their own
+//! triggers, and `garbled` clients' mistakes. See journal/decisions/clients/one-rule-for-pushes.md.
 
-mod actions;
 mod apply;
 mod change;
 mod displaced;
 mod garbled;
-mod keys;
+mod lag;
 mod notes;
 mod piece;
 mod pushing;
@@ -23,8 +23,10 @@ mod refusal;
 mod repeats;
 mod rowids;
 mod steps;
+mod table;
 mod triggers;
 mod unmuted;
+mod upserts;
 
 pub use change::sql_of;
 pub use piece::{Arrival, run_piece};

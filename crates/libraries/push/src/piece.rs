@@ -1,23 +1,22 @@
 //! Runs one piece of a push. A large push comes in several, within one transaction.
 
-use tidewell_budget::fiber;
-use tidewell_engine::Effects;
-use tidewell_hrana::push::{CLIENT_BYTES_MAX, MARKS_TABLE, Mark, Push, READ_MARK, UNMARKED};
-use tidewell_hrana::{Error, Stmt, StmtResult, code, to_json};
-use tidewell_sqlite::sys;
+use std::sync::Arc;
 
-use crate::actions::Actions;
+use tidewell_budget::fiber;
+use tidewell_hrana::push::{CLIENT_BYTES_MAX, MARKS_TABLE, Mark, Push, READ_MARK, UNMARKED};
+use tidewell_hrana::{Error, StmtResult, code};
+use tidewell_schema_changes::schema;
+
 use crate::apply::Changes;
-use crate::change::Change;
 use crate::displaced::Displaced;
 use crate::garbled::Garbled;
+use crate::lag::Lag;
 use crate::pushing::Pushing;
 use crate::receipt::Receipt;
 use crate::refusal::{START_AFRESH, ended, refusal};
 use crate::repeats::Pushers;
 use crate::rowids::Rowids;
 use crate::steps::{Steps, Target};
-use crate::triggers;
 use crate::unmuted::Deletions;
 
 /// What a push needs of its stream, beside running statements.
@@ -47,36 +46,26 @@ pub fn run_piece(
         Some(pushing) => request.require_transaction().map(|()| (pushing, 0))?,
         None => return Err(ended()),
     };
-    let mut stmts = push.changes();
+    let stmts = push.changes();
     for (_, stmt) in &stmts {
         fiber::share_thread()?;
         pushing.run.add(stmt)?;
     }
-    // What an earlier piece's change reads and writes counts for this one's second step.
-    let waiting = pushing.waiting.take();
-    stmts.splice(..repeated, waiting.iter().map(|it| (1, &it.0)));
-    let deletes = |stmt| Change::of(stmt).is_some_and(|it| it.action() == sys::SQLITE_DELETE);
-    let last = stmts.pop_if(|it| !push.ends && deletes(it.1)).map(|it| it.1);
-    let mut changes = Changes::begin(request, &mut pushing, push.ends.then_some(&stmts))?;
-    for (at, &(step, stmt)) in stmts.iter().enumerate() {
-        results[step] = Some(changes.run((step, stmt), stmts.get(at + 1).map(|it| it.1))?);
+    let mut changes = Changes::begin(request, &mut pushing)?;
+    for &(step, stmt) in &stmts[repeated..] {
+        results[step] = Some(changes.run(step, stmt)?);
     }
     if !push.ends {
-        if let Some(stmt) = last {
-            let memory = request.connection().hold(size_of::<Stmt>() + to_json(stmt).len())?;
-            pushing.waiting = Some((stmt.clone(), memory));
-        }
         results[commit] = None;
         return Ok(Some(pushing));
     }
     results[write] = Some(request.run_step(push, write)?);
-    let Pushing { run, actions, rowids, garbled, is_muted, deletions, .. } = *pushing;
-    request.connection().allow(Effects::TriggersAndActions);
-    actions.run(request)?;
+    let Pushing { run, lag, rowids, garbled, pulled_schema, .. } = *pushing;
+    let stale = lag.lock().kept();
     let Arrival { database, pushers, .. } = *arrival;
     request.between_steps(|connection| {
         garbled.finish(connection)?;
-        Receipt::store(connection, database, push, &run.tail, (is_muted, deletions.is_none()))?;
+        Receipt::store(connection, database, push, &run.tail, (pulled_schema, stale))?;
         rowids.finish(connection)
     })?;
     // Another push may have the lock before the commit returns.
@@ -115,22 +104,21 @@ fn admit(
             )));
         }
         let receipt = Receipt::load(connection, database, push.client, stored)?;
-        // An older copy whose triggers write is told to start afresh, so without any it has none of its own either.
-        let is_muted = database.mutes_copies()
-            && (receipt.as_ref().is_none_or(|it| it.is_muted) || !triggers::any_write(connection)?);
-        let is_certain = !database.predates_muting() || receipt.as_ref().is_some_and(|it| it.shows_muting(push.mark));
+        let (pulled_schema, stale) = receipt.as_ref().map(|it| it.knowledge(push.mark)).unwrap_or_default();
+        let lag = Arc::new(Lag::new(database.budget(), stale).into());
+        // The unpushed writes were all made since the last push.
+        let may_have_migrated = receipt.as_ref().and_then(|it| it.pulled_schema) != Some(schema::version(connection)?);
+        let may_be_replayed = push.mark.generation > stored.map_or(0, |it| it.generation);
         let admitted = pushers.admit(push, (stored, receipt), at)?;
         let Some((run, repeated)) = admitted else { return Ok(None) };
         let pushing = Pushing {
             run,
-            actions: Actions::new(database),
+            lag,
             rowids: Rowids::load(connection, push, repeated > 0)?,
-            displaced: Displaced::default(),
+            displaced: Displaced::new(may_be_replayed, may_have_migrated),
             garbled: Garbled::load(connection, push)?,
-            is_muted,
-            deletions: (!is_certain).then(Deletions::default),
-            may_be_replayed: push.mark.generation > stored.map_or(0, |it| it.generation),
-            waiting: None,
+            deletions: Deletions::default(),
+            pulled_schema,
         };
         Ok(Some((pushing.into(), repeated)))
     })

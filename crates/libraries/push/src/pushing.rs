@@ -1,11 +1,12 @@
 //! What a push carries from one piece to the next.
 
-use tidewell_hrana::Stmt;
-use tidewell_sqlite::Held;
+use std::sync::Arc;
 
-use crate::actions::Actions;
+use parking_lot::Mutex;
+
 use crate::displaced::Displaced;
 use crate::garbled::Garbled;
+use crate::lag::Lag;
 use crate::repeats::Run;
 use crate::rowids::Rowids;
 use crate::unmuted::Deletions;
@@ -13,16 +14,12 @@ use crate::unmuted::Deletions;
 /// A push whose transaction is open.
 pub struct Pushing {
     pub(crate) run: Run,
-    pub(crate) actions: Actions,
+    /// SQLite adds to it from inside a statement, so its lock is never held across one.
+    pub(crate) lag: Arc<Mutex<Lag>>,
     pub(crate) rowids: Rowids,
     pub(crate) displaced: Displaced,
     pub(crate) garbled: Garbled,
-    /// Otherwise the copy may still run its own triggers.
-    pub(crate) is_muted: bool,
-    /// Present unless the copy is certain to be muted.
-    pub(crate) deletions: Option<Deletions>,
-    /// The copy has pulled since its last push, which turns an unpushed upsert into a deletion and an insert.
-    pub(crate) may_be_replayed: bool,
-    /// A deletion that waits for the next piece, which may insert its key again.
-    pub(crate) waiting: Option<(Stmt, Held)>,
+    pub(crate) deletions: Deletions,
+    /// A version of the schema that the copy has pulled, if one is known.
+    pub(crate) pulled_schema: Option<i32>,
 }

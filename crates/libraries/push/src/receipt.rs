@@ -3,31 +3,37 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tidewell_engine::Connection;
 use tidewell_hrana::push::{MARKS_TABLE, Mark, Push};
 use tidewell_hrana::{Error, Stmt, to_json};
+use tidewell_schema_changes::schema;
 
-use super::change::sql_of;
+use super::change::{digest, sql_of};
+use super::lag::Stale;
 use super::notes;
 use crate::refusal::refusal;
 use crate::steps::Target;
 
 const TAIL_CHANGES_MAX: usize = 64;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Receipt {
     database: String,
     mark: (i64, i64),
     /// How many of the push's last changes `digest` covers.
     changes: usize,
     digest: u64,
-    /// Whether the copy's triggers are taken to be muted. Release 0.3.0 muted none, and didn't write this.
+    /// Always true. Without it, release 0.4.0 would refuse some of the copy's deletions.
+    #[serde(skip_deserializing)]
+    is_muted: bool,
+    /// A version of the schema that the copy had pulled by then.
     #[serde(default)]
-    pub is_muted: bool,
-    /// Whether that is certain.
+    pub pulled_schema: Option<i32>,
+    /// The version that the push left.
     #[serde(default)]
-    is_certain: bool,
+    schema: Option<i32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    stale: Vec<Stale>,
 }
 
 /// Digests of a push's latest changes.
@@ -41,8 +47,7 @@ impl Tail {
         if self.0.len() == TAIL_CHANGES_MAX {
             self.0.pop_front();
         }
-        self.0
-            .push_back(u64::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("a digest is longer")));
+        self.0.push_back(digest(&bytes));
     }
 
     fn digest(&self, changes: usize) -> u64 {
@@ -65,14 +70,8 @@ fn key(client: &str) -> String {
 /// Notes that the marks which have no receipt are this database's, so that no import or branch takes them for its own.
 /// These receipts describe no push. A mark that bars its copy needs none.
 pub fn claim_marks(database: &dyn Target) -> Stmt {
-    let receipt = Receipt {
-        database: database.identity(),
-        mark: (-1, -1),
-        changes: 0,
-        digest: 0,
-        is_muted: true,
-        is_certain: false,
-    };
+    let receipt =
+        Receipt { database: database.identity(), mark: (-1, -1), is_muted: true, ..Receipt::default() };
     Stmt::new(format!(
         "INSERT OR IGNORE INTO {MARKS_TABLE} (client_id, change_id) \
          SELECT client_id || ?, ? FROM {MARKS_TABLE} WHERE pull_gen < ?"
@@ -95,9 +94,9 @@ impl Receipt {
         Ok(receipt.filter(|it| Some(it.mark) == stored.map(|it| (it.generation, it.change))))
     }
 
-    /// Whether the copy of the next push is certain to be muted. One whose triggers write is refused any pull after a push.
-    pub fn shows_muting(&self, next: Mark) -> bool {
-        self.is_muted && (self.is_certain || next.generation > self.mark.0)
+    /// A version of the schema that the copy has pulled by its `next` push, and what it still lags in.
+    pub fn knowledge(&self, next: Mark) -> (Option<i32>, &[Stale]) {
+        if next.generation > self.mark.0 { (self.schema, &[]) } else { (self.pulled_schema, &self.stale) }
     }
 
     pub fn store(
@@ -105,15 +104,17 @@ impl Receipt {
         database: &dyn Target,
         push: Push<'_>,
         tail: &Tail,
-        (is_muted, is_certain): (bool, bool),
+        (pulled_schema, stale): (Option<i32>, Vec<Stale>),
     ) -> Result<(), Error> {
         let receipt = Self {
             database: database.identity(),
             mark: (push.mark.generation, push.mark.change),
             changes: tail.0.len(),
             digest: tail.digest(tail.0.len()),
-            is_muted,
-            is_certain,
+            is_muted: true,
+            pulled_schema,
+            schema: Some(schema::version(connection)?),
+            stale,
         };
         notes::write(connection, &key(push.client), &receipt)
     }

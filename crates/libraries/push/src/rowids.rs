@@ -4,6 +4,8 @@
 //! rowids run ahead of the copy's until it next pulls. They are known to be *level* only if the server's table was empty, or
 //! once the copy names the rowid that its latest insert got here.
 //!
+//! Nor are they where a trigger or a cascade removes or keeps rows, since the two sides then number the next row differently.
+//!
 //! A doubt outlasts its push as a row beside the client's mark: `CLIENT/rowids/TABLE`, the generation, and that rowid.
 
 use std::collections::BTreeMap;
@@ -11,17 +13,18 @@ use std::collections::BTreeMap;
 use tidewell_engine::Connection;
 use tidewell_hrana::push::{MARKS_TABLE, Mark, Push, WRITE_MARK};
 use tidewell_hrana::{Error, StmtResult};
-use tidewell_schema_changes::schema::{self, text};
+use tidewell_schema_changes::schema::text;
 
 use super::change::Change;
 use super::notes::{self, WITH_PREFIX};
-use crate::refusal::refusal;
+use crate::refusal::{START_AFRESH, refusal};
+use crate::table::Table;
+use crate::triggers::Triggers;
 
 pub struct Rowids {
     prefix: String,
     generation: i64,
     has_stored_doubts: bool,
-    has_key: BTreeMap<String, bool>,
     /// The tables without a key into which the client has inserted since it last pulled.
     inserted: BTreeMap<String, Inserted>,
 }
@@ -32,6 +35,19 @@ struct Inserted {
     is_level: bool,
     /// A change of this push is right only if they are level.
     is_relied_on: bool,
+}
+
+/// Refuses a change by rowid in a table where the server removes or keeps rows by itself.
+pub fn require_same_rows(change: &Change<'_>, table: &Table, triggers: &Triggers) -> Result<(), Error> {
+    let name = &change.table;
+    let may_differ = table.has_cascade || triggers.delete_from(name) || triggers.on(name).may_skip;
+    if may_differ && table.key.is_empty() && change.rowid().is_some() {
+        return Err(refusal(format_args!(
+            "it changes a row of {name} by its rowid, which may be another row's on the server, where a cascade or a \
+             trigger removes or keeps rows. That table needs a primary key. {START_AFRESH}"
+        )));
+    }
+    Ok(())
 }
 
 impl Rowids {
@@ -46,21 +62,13 @@ impl Rowids {
             Some((text(&row[0]).strip_prefix(&prefix)?.to_owned(), inserted))
         });
         let (inserted, has_stored_doubts) = (doubts.collect(), !stored.is_empty());
-        Ok(Self { prefix, generation, has_stored_doubts, has_key: BTreeMap::new(), inserted })
+        Ok(Self { prefix, generation, has_stored_doubts, inserted })
     }
 
-    pub fn after(
-        &mut self,
-        connection: &Connection,
-        change: &Change<'_>,
-        result: &StmtResult,
-    ) -> Result<(), Error> {
+    pub fn after(&mut self, change: &Change<'_>, Table { key, .. }: &Table, result: &StmtResult) {
         let table = &change.table;
-        if !self.has_key.contains_key(table) {
-            self.has_key.insert(table.clone(), !schema::primary_key(connection, "main", table)?.is_empty());
-        }
-        if self.has_key[table] {
-            return Ok(());
+        if !key.is_empty() {
+            return;
         }
         if let Some(rowid) = result.last_insert_rowid.filter(|_| result.affected_row_count > 0) {
             let inserted = self.inserted.entry(table.clone()).or_default();
@@ -70,11 +78,6 @@ impl Rowids {
             inserted.is_level |= rowid == inserted.latest;
             inserted.is_relied_on = !inserted.is_level;
         }
-        Ok(())
-    }
-
-    pub fn forget_schema(&mut self) {
-        self.has_key.clear();
     }
 
     pub fn rename(&mut self, old: &str, new: &str) {
@@ -90,7 +93,7 @@ impl Rowids {
             if inserted.is_relied_on {
                 return Err(refusal(format_args!(
                     "it inserts into {table} and then changes a row by its rowid, which may be another row's on the \
-                     server. That table needs a primary key. Save what only this copy has, and delete its files"
+                     server. That table needs a primary key. {START_AFRESH}"
                 )));
             }
             let doubt =

@@ -32,12 +32,6 @@ pub trait Target {
 
     /// Whether the marks of local copies have been taken back, and are yet to be written again.
     fn owes_marks(&self) -> bool;
-
-    /// Whether new copies get its triggers in a form that never fires.
-    fn mutes_copies(&self) -> bool;
-
-    /// Whether it was made before that began, so that some copies may have its triggers whole.
-    fn predates_muting(&self) -> bool;
 }
 
 impl dyn Steps + '_ {

@@ -1,60 +1,92 @@
-//! Fires the server's triggers for a push's changes. A copy's own triggers are [muted](tidewell_sql_text::Trigger::mute).
+//! What the schema's triggers mean for a push. A copy's own are [muted](tidewell_sql_text::Trigger::mute).
 //!
 //! A copy therefore lags in whatever triggers write, so that belongs to the server. A push may not insert into a table that a
 //! trigger inserts into, or set a column that one updates. SQLite's authorizer says which those are.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_int;
 
 use tidewell_engine::{Connection, is_hosts};
-use tidewell_hrana::{Error, Stmt};
+use tidewell_hrana::{Error, code};
 use tidewell_schema_changes::schema::{column_names, inspect, text};
 use tidewell_sql_text::{Trigger, quoted, tokens};
 use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT, SQLITE_UPDATE};
 
-use super::change::{Change, Found, Writes};
-use super::keys::list;
+use crate::change::{Change, list};
 use crate::refusal::{START_AFRESH, refusal};
-use crate::steps::Steps;
 
-/// The triggers of one schema. The connection must have them on, and the actions of foreign keys off.
+/// Actions as the authorizer has them, each with its table, and its column if it is an update.
+type Writes = BTreeSet<(c_int, String, Option<String>)>;
+
+/// The triggers of one schema.
 #[derive(Default)]
 pub struct Triggers {
-    /// The tables that have triggers, each with all the names in those, in lower case.
-    words: BTreeMap<String, BTreeSet<String>>,
-    /// The same for views. A copy runs their triggers itself.
-    words_of_views: BTreeSet<String>,
-    /// The tables with a trigger that writes before an insert or an update.
-    early_writers: BTreeSet<String>,
-    reaches: BTreeMap<String, Reach>,
+    tables: BTreeMap<String, Kinds>,
+    /// Those of all views, which a copy runs itself.
+    of_views: Kinds,
+    none: Kinds,
+    /// By table, what its triggers may write, and what any may write in it.
+    reaches: BTreeMap<String, Writes>,
     owned: BTreeMap<String, Writes>,
-    /// By table, and the columns that an update sets.
-    updates: BTreeMap<(String, Vec<String>), Writes>,
+    /// By table, the columns that an update sets, and another column: whether its triggers set that, and whether they read it.
+    updates: BTreeMap<(String, Vec<String>, String), [bool; 2]>,
 }
 
-/// What a table's triggers may write, for each kind of change.
+/// The kinds of trigger that a table has.
 #[derive(Default)]
-struct Reach {
-    insert: Writes,
-    update: Writes,
-    delete: Writes,
+pub struct Kinds {
+    /// All the names in them, in lower case.
+    words: BTreeSet<String>,
+    /// The columns after an `UPDATE OF`.
+    pub named: BTreeSet<String>,
+    pub fires_at_any_update: bool,
+    /// One runs before its change, or at a deletion.
+    pub can_tell_a_replace: bool,
+    /// One has `RAISE(IGNORE)`.
+    pub may_skip: bool,
+    /// A deletion's has.
+    pub may_keep_a_row: bool,
+    may_skip_an_insert: bool,
+    /// One writes, or reads a table, before an insert.
+    works_before_an_insert: bool,
+    writes: bool,
+    /// One says `OR IGNORE` or `REPLACE`.
+    resolves_conflicts: bool,
 }
 
-/// Whether the schema has a trigger that a copy would have muted.
-pub fn any_write(connection: &Connection) -> Result<bool, Error> {
-    let all = connection.run_own("SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'", &[])?;
-    Ok(all.iter().filter_map(|row| Trigger::parse(row[0].as_text()?)).any(|it| it.writes()))
-}
+impl Kinds {
+    fn add(&mut self, sql: &str) {
+        let all = Vec::from_iter(tokens(sql));
+        let has = |first: &str, second: &str| all.windows(2).any(|it| it[0].is(first) && it[1].is(second));
+        // These three words can be no bare names, and a trigger that names no time is a `BEFORE` one.
+        let Some(at) = all.iter().position(|it| it.is_any(&["INSERT", "UPDATE", "DELETE"])) else { return };
+        let (event, is_before) = (&all[at], !all[..at].last().is_some_and(|it| it.is("AFTER")));
+        let named = all[at + 1..].iter().take_while(|it| !it.is("ON")).skip(1).step_by(2);
+        let writes = Trigger::parse(sql).is_some_and(|it| it.writes());
+        let skips = all.windows(3).any(|it| it[0].is("RAISE") && it[2].is("IGNORE"));
+        let reads = all
+            .windows(2)
+            .any(|it| it[1].is("FROM") && !it[0].is("DISTINCT") || it[0].is("IN") && !it[1].is("("));
+        self.words.extend(all.iter().map(|it| it.name().to_ascii_lowercase()));
+        self.fires_at_any_update |= event.is("UPDATE") && named.clone().next().is_none();
+        self.named.extend(named.map(|it| it.name().to_ascii_lowercase()));
+        self.can_tell_a_replace |= is_before || event.is("DELETE");
+        self.may_skip |= skips;
+        self.may_keep_a_row |= skips && event.is("DELETE");
+        self.may_skip_an_insert |= skips && is_before && event.is("INSERT");
+        self.works_before_an_insert |= (writes || reads) && is_before && event.is("INSERT");
+        self.writes |= writes;
+        self.resolves_conflicts |= has("OR", "IGNORE") || has("OR", "REPLACE") || has("REPLACE", "INTO");
+    }
 
-/// A trigger that names no time is a `BEFORE` one.
-fn writes_before_a_row(sql: &str) -> bool {
-    let head = Vec::from_iter(tokens(sql).take_while(|it| !it.is("ON")));
-    let is_after = head.windows(2).any(|it| it[0].is("AFTER") && it[1].is_any(&["INSERT", "UPDATE"]));
-    !is_after && !head.iter().any(|it| it.is("DELETE")) && Trigger::parse(sql).is_some_and(|it| it.writes())
+    /// Whether a `BEFORE INSERT` trigger is one that the copy hasn't run just as the server would.
+    pub fn needs_tried_values(&self) -> bool {
+        self.works_before_an_insert || self.may_skip_an_insert && self.writes
+    }
 }
 
 /// What the triggers of a statement may write, beyond its `own` writes.
-pub fn effects(connection: &Connection, sql: &str, mut own: Writes) -> Result<Writes, Error> {
+fn effects(connection: &Connection, sql: &str, mut own: Writes) -> Result<Writes, Error> {
     // One that doesn't fit the schema fails when it runs.
     let all = connection.writes_of(sql).or_else(|it| if is_hosts(&it) { Err(it) } else { Ok(Vec::new()) })?;
     let all = all.into_iter().map(|it| (it.action, it.table.1, it.column.map(|it| it.to_ascii_lowercase())));
@@ -62,26 +94,23 @@ pub fn effects(connection: &Connection, sql: &str, mut own: Writes) -> Result<Wr
     Ok(all.filter(|it| !own.remove(it) && it.1 != "sqlite_master").collect())
 }
 
-fn effects_of_update(connection: &Connection, table: &str, columns: &[String]) -> Result<Writes, Error> {
-    let set = list(columns, ", ", |name, _| name + " = 0");
-    let own = columns.iter().map(|it| (SQLITE_UPDATE, table.to_owned(), Some(it.clone()))).collect();
-    effects(connection, &format!("UPDATE main.{} SET {set}", quoted(table)), own)
+fn update(table: &str, columns: &[String]) -> String {
+    format!("UPDATE main.{} SET {}", quoted(table), list(columns, ", ", |name, _| name + " = 0"))
 }
 
-impl Reach {
-    fn of(connection: &Connection, table: &str) -> Result<Self, Error> {
-        let columns = column_names(&inspect(connection, "main", "table_info", table)?);
-        let of = |action, sql: String| effects(connection, &sql, [(action, table.to_owned(), None)].into());
-        Ok(Self {
-            update: effects_of_update(connection, table, &columns)?,
-            insert: of(SQLITE_INSERT, format!("INSERT INTO main.{} DEFAULT VALUES", quoted(table)))?,
-            delete: of(SQLITE_DELETE, format!("DELETE FROM main.{}", quoted(table)))?,
-        })
-    }
+fn effects_of_update(connection: &Connection, table: &str, columns: &[String]) -> Result<Writes, Error> {
+    let own = columns.iter().map(|it| (SQLITE_UPDATE, table.to_owned(), Some(it.clone()))).collect();
+    effects(connection, &update(table, columns), own)
+}
 
-    fn all(&self) -> impl Iterator<Item = &(i32, String, Option<String>)> {
-        self.insert.iter().chain(&self.update).chain(&self.delete)
-    }
+/// What a table's triggers may write, at any change.
+fn reach(connection: &Connection, table: &str) -> Result<Writes, Error> {
+    let columns = column_names(&inspect(connection, "main", "table_info", table)?);
+    let of = |action, sql: String| effects(connection, &sql, [(action, table.to_owned(), None)].into());
+    let mut all = effects_of_update(connection, table, &columns)?;
+    all.extend(of(SQLITE_INSERT, format!("INSERT INTO main.{} DEFAULT VALUES", quoted(table)))?);
+    all.extend(of(SQLITE_DELETE, format!("DELETE FROM main.{}", quoted(table)))?);
+    Ok(all)
 }
 
 impl Triggers {
@@ -90,189 +119,119 @@ impl Triggers {
             (SELECT lower(name) FROM main.sqlite_schema WHERE type = 'view') FROM main.sqlite_schema WHERE type = 'trigger'";
         let mut triggers = Self::default();
         for row in connection.run_own(find, &[])? {
-            let words = match row[2].as_integer() {
-                Some(1) => &mut triggers.words_of_views,
-                _ => triggers.words.entry(text(&row[0])).or_default(),
+            let kinds = match row[2].as_integer() {
+                Some(1) => &mut triggers.of_views,
+                _ => triggers.tables.entry(text(&row[0])).or_default(),
             };
-            let sql = row[1].as_text().unwrap_or_default();
-            words.extend(tokens(sql).map(|it| it.name().to_ascii_lowercase()));
-            if writes_before_a_row(sql) {
-                triggers.early_writers.insert(text(&row[0]));
-            }
+            kinds.add(row[1].as_text().unwrap_or_default());
         }
         Ok(triggers)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.words.is_empty()
+        self.tables.is_empty()
     }
 
-    pub fn are_on(&self, table: &str) -> bool {
-        self.words.contains_key(table)
+    pub fn on(&self, table: &str) -> &Kinds {
+        self.tables.get(table).unwrap_or(&self.none)
     }
 
-    /// Whether the table has triggers, or any writes to it.
-    pub fn bear_on(&self, table: &str) -> bool {
-        self.are_on(table) || self.owned.get(table).is_some_and(|it| !it.is_empty())
-    }
-
-    /// Whether the table's triggers could leave other rows for a `REPLACE` than for a deletion and a write.
-    pub fn notice_a_replace(&self, table: &str) -> bool {
-        self.early_writers.contains(table) || self.reaches.get(table).is_some_and(|it| !it.delete.is_empty())
-    }
-
-    /// Whether no trigger can give a row of the table a new value in this column.
-    pub fn leave_alone(&self, table: &str, column: &str) -> bool {
-        !self.own(SQLITE_INSERT, table, None) && !self.own(SQLITE_UPDATE, table, Some(column))
-    }
-
-    /// The tables that a change's triggers may delete from. An insert may be an upsert.
-    pub fn may_delete_from(&self, change: &Change<'_>) -> impl Iterator<Item = &String> {
-        let action = change.action();
-        let fired = self.reaches.get(&change.table).into_iter().flat_map(move |it| match action {
-            SQLITE_INSERT => vec![&it.insert, &it.update],
-            SQLITE_UPDATE => vec![&it.update],
-            _ => vec![&it.delete],
-        });
-        fired.flatten().filter(|it| it.0 == SQLITE_DELETE).map(|it| &it.1)
-    }
-
-    /// Whether [`judge`](Self::judge) and [`judge_pair`](Self::judge_pair) have all that they need from the authorizer.
-    pub fn know(&self, table: &str) -> bool {
-        self.is_empty() || self.owned.contains_key(table)
-    }
-
-    /// Finds out what triggers write in a table, and what its own triggers write.
+    /// Finds out what triggers write in a table, which the calls below need. The connection must have its actions off.
     pub fn learn(&mut self, connection: &Connection, table: &str) -> Result<(), Error> {
-        let (mut owned, is_behind_a_view) = (Writes::new(), self.words_of_views.contains(table));
-        for (writer, _) in self.words.iter().filter(|it| is_behind_a_view || it.1.contains(table)) {
+        let (mut owned, is_behind_a_view) = (Writes::new(), self.of_views.words.contains(table));
+        for (writer, _) in self.tables.iter().filter(|it| is_behind_a_view || it.1.words.contains(table)) {
             if !self.reaches.contains_key(writer) {
-                self.reaches.insert(writer.clone(), Reach::of(connection, writer)?);
+                self.reaches.insert(writer.clone(), reach(connection, writer)?);
             }
-            owned.extend(self.reaches[writer].all().filter(|it| it.1 == table).cloned());
+            owned.extend(self.reaches[writer].iter().filter(|it| it.1 == table).cloned());
         }
         self.owned.insert(table.to_owned(), owned);
         Ok(())
     }
 
-    fn own(&self, action: i32, table: &str, column: Option<&str>) -> bool {
-        let is_it = |it: &(i32, String, Option<String>)| (it.0, it.2.as_deref()) == (action, column);
+    fn own(&self, action: c_int, table: &str, column: Option<&str>) -> bool {
+        let is_it = |it: &(c_int, String, Option<String>)| (it.0, it.2.as_deref()) == (action, column);
         self.owned.get(table).is_some_and(|all| all.iter().any(is_it))
     }
 
-    /// Refuses a deletion and the `insert` of its key, unless they leave the same rows whatever the program wrote.
-    ///
-    /// A client sends these two changes for a `REPLACE`, for two statements, and for an upsert that a pull has replayed.
-    pub fn judge_pair(
-        &self,
-        connection: &Connection,
-        insert: &Change<'_>,
-        may_be_upsert: bool,
-    ) -> Result<(), Error> {
-        let table = &insert.table;
-        let writes = self.reaches.get(table).is_some_and(|it| it.all().next().is_some());
-        if self.notice_a_replace(table) || may_be_upsert && writes {
+    /// Whether the table has triggers, or any sets its columns.
+    pub fn bear_on(&self, table: &str) -> bool {
+        self.tables.contains_key(table)
+            || self.owned.get(table).is_some_and(|all| all.iter().any(|it| it.0 == SQLITE_UPDATE))
+    }
+
+    pub fn set(&self, table: &str, column: &str) -> bool {
+        self.own(SQLITE_UPDATE, table, Some(column))
+    }
+
+    pub fn delete_from(&self, table: &str) -> bool {
+        self.own(SQLITE_DELETE, table, None)
+    }
+
+    /// Refuses an insert or an update that writes what belongs to the server. An update may set such a column beside others
+    /// whose own trigger sets it too, as with `updated_at`.
+    pub fn require_not_owned(&mut self, connection: &Connection, change: &Change<'_>) -> Result<(), Error> {
+        let table = &change.table;
+        if change.action() == SQLITE_INSERT && self.own(SQLITE_INSERT, table, None) {
             return Err(refusal(format_args!(
-                "it deletes a row of {table} and inserts its key again, which may have been an upsert or a REPLACE, and \
-                 triggers could leave other rows for each. {START_AFRESH}. Save such a row by UPDATE"
+                "it inserts into {table}, as a trigger does, and what triggers write belongs to the server. {START_AFRESH}. \
+                 Send such a write through an ordinary client"
             )));
         }
-        // An upsert that ran as an insert would bring back stale values that belong to the server.
-        if may_be_upsert
-            && let Found::Differs(columns) = insert.find(connection)?
-            && let Some(column) = columns.iter().find(|it| self.own(SQLITE_UPDATE, table, Some(it)))
-        {
-            return Err(belongs_to_the_server(table, column));
+        let (owned, free): (Vec<_>, Vec<_>) =
+            change.set.iter().map(|it| it.0.clone()).partition(|it| self.set(table, it));
+        for column in &owned {
+            if free.is_empty() || !self.follow(connection, table, &free, column)?[0] {
+                return Err(belongs_to_the_server(table, column));
+            }
         }
         Ok(())
     }
 
-    /// Gives the statement to run for a change, or refuses one that writes what belongs to the server.
-    ///
-    /// A copy whose triggers aren't muted sends their deletions too, which would then be made twice.
-    pub fn judge<'a>(
-        &mut self,
-        request: &mut dyn Steps,
-        (change, stmt): (&Change<'_>, &'a Stmt),
-        is_muted: bool,
-    ) -> Result<Cow<'a, Stmt>, Error> {
-        let (table, action) = (&change.table, change.action());
-        if self.own(action, table, None) && (action == SQLITE_INSERT || !is_muted) {
-            let verb = if action == SQLITE_INSERT { "inserts into" } else { "deletes from" };
-            return Err(refusal(format_args!(
-                "it {verb} {table}, as a trigger does, and what triggers write belongs to the server. {START_AFRESH}. \
-                 Send such a write through an ordinary client"
-            )));
-        }
-        let columns = match action {
-            SQLITE_UPDATE => change.set.iter().map(|it| it.0.clone()).collect(),
-            SQLITE_INSERT if self.bear_on(table) => {
-                match request.between_steps(|connection| change.find(connection))? {
-                    Found::Differs(columns) => columns,
-                    Found::Same => Vec::new(),
-                    Found::Nothing | Found::Row => return Ok(Cow::Borrowed(stmt)),
-                }
-            }
-            _ => return Ok(Cow::Borrowed(stmt)),
-        };
-        let (owned, free): (Vec<_>, Vec<_>) =
-            columns.iter().cloned().partition(|it| self.own(SQLITE_UPDATE, table, Some(it)));
-        for column in &owned {
-            if !request.between_steps(|connection| self.follows(connection, table, &free, column))? {
-                return Err(belongs_to_the_server(table, column));
-            }
-        }
-        // An upsert is sent as if it set every column, which would fire each `UPDATE OF`, and store the copy's stale values.
-        let Some(narrow) = change.setting(stmt, &free) else { return Ok(Cow::Borrowed(stmt)) };
-        if let Some(wide) = change.setting(stmt, &columns).filter(|_| !owned.is_empty()) {
-            require_no_loss(request, change, [&wide, &narrow], &owned)?;
-        }
-        Ok(Cow::Owned(narrow))
-    }
-
-    /// Whether an update of some columns has a trigger that sets this one, as with `updated_at`.
-    fn follows(
+    /// Whether it could matter to triggers if an update of `others` set this column too.
+    pub fn heed(
         &mut self,
         connection: &Connection,
         table: &str,
         others: &[String],
         column: &str,
     ) -> Result<bool, Error> {
-        let key = (table.to_owned(), others.to_vec());
-        if !others.is_empty() && !self.updates.contains_key(&key) {
-            self.updates.insert(key.clone(), effects_of_update(connection, table, others)?);
+        Ok(self.on(table).named.contains(column) || self.follow(connection, table, others, column)?[1])
+    }
+
+    fn follow(
+        &mut self,
+        connection: &Connection,
+        table: &str,
+        others: &[String],
+        column: &str,
+    ) -> Result<[bool; 2], Error> {
+        let key = (table.to_owned(), others.to_vec(), column.to_owned());
+        if !self.updates.contains_key(&key) {
+            let write = (SQLITE_UPDATE, table.to_owned(), Some(column.to_owned()));
+            let sets = effects_of_update(connection, table, others)?.contains(&write);
+            self.updates
+                .insert(key.clone(), [sets, connection.may_read(&update(table, others), table, column)?]);
         }
-        let write = (SQLITE_UPDATE, table.to_owned(), Some(column.to_owned()));
-        Ok(self.updates.get(&key).is_some_and(|it| it.contains(&write)))
+        Ok(self.updates[&key])
+    }
+
+    /// Adds the cure to a change's error, if a trigger may have meant to resolve that conflict.
+    pub fn explain(&self, mut error: Error) -> Error {
+        let resolver = self.tables.iter().find(|it| it.1.resolves_conflicts).map(|it| it.0);
+        let is_conflict =
+            error.code.starts_with(code::SQLITE_CONSTRAINT) && error.message.contains("constraint failed: ");
+        if let Some(table) = resolver.filter(|_| is_conflict) {
+            error.message += &format!(
+                ". A push can't follow OR IGNORE or REPLACE in a trigger, as on {table}, since its own clause isn't sent and \
+                 would override that. If the conflict is that trigger's, write it with ON CONFLICT on the server, and push again"
+            );
+        }
+        error
     }
 }
 
-/// An upsert's value in an `owned` column is either stale or the program's own. It may be left out only if the trigger would
-/// overwrite it in this very row, or gives the same value.
-fn require_no_loss(
-    request: &mut dyn Steps,
-    change: &Change<'_>,
-    [wide, narrow]: [&Stmt; 2],
-    owned: &[String],
-) -> Result<(), Error> {
-    let mut keeps_after = |stmt| {
-        request.connection().command("SAVEPOINT trial")?;
-        request.execute(stmt)?;
-        request.between_steps(|connection| {
-            let row = change.read_after(connection, &list(owned, ", ", |name, _| name))?.unwrap_or_default();
-            connection.command("ROLLBACK TO trial")?;
-            connection.command("RELEASE trial")?;
-            let kept = owned.iter().zip(row).filter(|(column, value)| change.given(column) == Some(value));
-            Ok::<_, Error>(Vec::from_iter(kept.map(|it| it.0)))
-        })
-    };
-    let kept = keeps_after(wide)?;
-    let given_anyway = if kept.is_empty() { Vec::new() } else { keeps_after(narrow)? };
-    let lost = kept.into_iter().find(|it| !given_anyway.contains(it));
-    lost.map_or(Ok(()), |column| Err(belongs_to_the_server(&change.table, column)))
-}
-
-fn belongs_to_the_server(table: &str, column: &str) -> Error {
+pub fn belongs_to_the_server(table: &str, column: &str) -> Error {
     refusal(format_args!(
         "it changes {table}.{column}, which a trigger sets, and what triggers write belongs to the server. {START_AFRESH}. \
          An upsert sends its whole row, so use an UPDATE of the other columns. Set that one through an ordinary client"

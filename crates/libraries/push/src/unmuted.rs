@@ -1,40 +1,30 @@
-//! Keeps a copy of release 0.3.0, which runs its own triggers, from having a trigger's deletion made twice.
+//! Keeps a copy that runs its own triggers from having a trigger's deletion made twice.
 //!
-//! Such a copy sends that deletion beside the change that set it off. A push doesn't say whether its copy is muted, so until
-//! that is certain, it may not hold both.
+//! A copy has real triggers if its program has created them, or if it is from release 0.3.0. It then sends a trigger's deletion
+//! beside the change that set it off. A push doesn't say whether its copy is such a one, so none may hold both.
+//! The inserts and updates of such triggers are refused anyway, since [they belong to the server](super::triggers).
 
 use std::collections::BTreeSet;
 
-use tidewell_hrana::{Error, StmtResult};
-use tidewell_sqlite::sys::SQLITE_DELETE;
+use tidewell_hrana::Error;
 
-use super::change::Change;
-use super::triggers::Triggers;
 use crate::refusal::{START_AFRESH, refusal};
 
-/// The tables that a push has deleted from.
+/// The tables that a push's own changes have deleted from.
 #[derive(Default)]
-pub struct Deletions {
-    by_changes: BTreeSet<String>,
-    by_triggers: BTreeSet<String>,
-}
+pub struct Deletions(BTreeSet<String>);
 
 impl Deletions {
-    pub fn after(
-        &mut self,
-        triggers: &Triggers,
-        change: &Change<'_>,
-        result: &StmtResult,
-    ) -> Result<(), Error> {
-        if change.action() == SQLITE_DELETE && result.affected_row_count > 0 {
-            self.by_changes.insert(change.table.clone());
-        }
-        self.by_triggers.extend(triggers.may_delete_from(change).cloned());
-        let Some(table) = self.by_changes.intersection(&self.by_triggers).next() else { return Ok(()) };
+    pub fn note(&mut self, table: &str) {
+        self.0.insert(table.to_owned());
+    }
+
+    pub fn require_apart(&self, by_triggers: &BTreeSet<String>) -> Result<(), Error> {
+        let Some(table) = self.0.intersection(by_triggers).next() else { return Ok(()) };
         Err(refusal(format_args!(
-            "it deletes from {table}, and sets off a trigger that does too. A copy from release 0.3.0 sends its triggers' \
-             deletions, which would then be made twice, and this may be one. {START_AFRESH}. Push any write and then \
-             pull, before you make both of these"
+            "it deletes from {table}, and sets off a trigger that does too. A copy that has created that trigger sends \
+             its deletions, which would then be made twice, and this may be one. {START_AFRESH}. Create no trigger in a \
+             copy, and push between two such writes"
         )))
     }
 }

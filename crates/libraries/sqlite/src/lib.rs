@@ -31,7 +31,8 @@ mod reals;
 
 pub use codes::{SqliteError, failure, refusal};
 pub use connection::{
-    File, Handle, Hooks, Key, Nested, Outcome, ScratchFile, Size, Statement, bind, statement_unix_ms,
+    Cause, Effect, File, Handle, Hooks, Key, Nested, Outcome, ScratchFile, Size, Statement, Watcher, bind,
+    statement_unix_ms,
 };
 pub use digits::use_digits;
 pub use functions::{

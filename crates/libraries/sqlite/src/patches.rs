@@ -9,7 +9,7 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt};
+use libsqlite3_sys::{sqlite3, sqlite3_context, sqlite3_stmt, sqlite3_value};
 
 /// Takes a positive, finite real. Gives its first 18 or 19 digits, and the power of ten by which to multiply them.
 pub type Scale = extern "C" fn(real: f64, power: &mut c_int) -> u64;
@@ -26,7 +26,16 @@ pub type IsLeft = unsafe extern "C" fn(argument: *mut c_void, schema: c_int, par
 /// Takes its own argument, a tree's root, and so many pages.
 pub type Touch = unsafe extern "C" fn(argument: *mut c_void, root: u32, path: *const u32, length: c_int);
 
+/// Takes a call's context, what has caused an effect, and so many values, which the patch describes.
+pub type Reach = unsafe extern "C" fn(
+    context: *mut sqlite3_context,
+    cause: c_int,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+);
+
 unsafe extern "C" {
+    pub fn tidewell_note_effects(db: *mut sqlite3, reach: Option<Reach>);
     pub fn tidewell_note_paths(db: *mut sqlite3, touch: Option<Touch>, argument: *mut c_void);
     pub fn tidewell_leave_keys(db: *mut sqlite3, is_left: Option<IsLeft>, argument: *mut c_void);
     /// `why` is null, or lasts as long as the connection.

@@ -60,16 +60,6 @@ pub trait StreamStorage: Storage {
     fn may_have_namesakes(&self) -> bool {
         true
     }
-
-    /// Whether gateways mute the triggers of the copies that they serve. They begin once the upgrade from 0.3.0 is final.
-    fn mutes_copies(&self) -> bool {
-        true
-    }
-
-    /// Whether it was made before gateways began that.
-    fn predates_muting(&self) -> bool {
-        false
-    }
 }
 
 impl StreamStorage for MemoryStorage {}

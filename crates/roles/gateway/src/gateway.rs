@@ -7,7 +7,6 @@ use tidewell_node::Node;
 use tidewell_shares::Shares;
 use tidewell_wire::baton::BatonKey;
 use tidewell_wire::fleet::Vitals;
-use tidewell_wire::version::{ReadVersion, Version};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -53,13 +52,6 @@ pub struct Gateway {
     pub stopping: CancellationToken,
     /// The work that a stop waits for.
     pub tasks: TaskTracker,
-}
-
-/// Whether what release 0.4.0 added may be sent. It asks the catalog before it says no, since a gateway that has just
-/// started may not have heard.
-pub async fn is_0_4(node: &Node) -> crate::failure::Result<bool> {
-    let version = Version::RELEASE_0_4;
-    Ok(node.versions().may_use(version) || node.catalog.call(&ReadVersion).await?.in_use >= version)
 }
 
 impl Gateway {

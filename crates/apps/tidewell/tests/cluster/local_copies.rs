@@ -380,6 +380,14 @@ async fn only_the_answers_whose_clients_check_it_have_a_length() {
     for (method, path, has_length) in [("POST", "pull-updates", false), ("GET", &export, true)] {
         let answer = Api::send(shop.api.request(method, &format!("/db/shop/{path}"))).await.unwrap();
         assert_eq!(answer.headers().contains_key("content-length"), has_length, "{path}");
+        // As nginx asks by default.
+        let request =
+            shop.api.request(method, &format!("/db/shop/{path}")).version(reqwest::Version::HTTP_10);
+        assert_eq!(
+            Api::send(request).await.unwrap().headers().contains_key("content-length"),
+            has_length,
+            "{path}"
+        );
     }
 }
 

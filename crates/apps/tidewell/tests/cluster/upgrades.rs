@@ -118,3 +118,27 @@ async fn log_nodes_of_one_machine_stand_in_for_one() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_new_node_serves_nothing_until_it_knows_the_version() {
+    let mut cluster = start(&[]).await;
+    let (api, members) = (cluster.api(), cluster.names("catalog"));
+    members.iter().for_each(|member| cluster.pause(member));
+    let gateway =
+        Api::new(&format!("http://{}", cluster.add_node("gateway-9", "gateway-1").await.address), "");
+    let health = async || Some(gateway.request("GET", "/health").send().await.ok()?.status());
+    eventually("the gateway answers", async || health().await.inspect(|it| assert_eq!(*it, 503)).is_some())
+        .await;
+    // A folder in the file's place fails the write, as a full disk does.
+    let file = cluster.add_node("compute-9", "compute-1").await.data_dir.join("version");
+    eventually("the compute has read its folder", async || cluster.log("compute-9").contains("starting"))
+        .await;
+    std::fs::create_dir(&file).unwrap();
+    members.iter().for_each(|member| cluster.resume(member));
+    eventually("the gateway serves", async || health().await.unwrap() == 200).await;
+    let failures = || cluster.log("compute-9").matches("can't record the cluster's version").count();
+    eventually("it has sent several heartbeats", async || failures() >= 8).await;
+    assert!(!api.healthy(Some("compute-9")).await);
+    std::fs::remove_dir(&file).unwrap();
+    eventually("it serves", async || api.healthy(Some("compute-9")).await).await;
+}

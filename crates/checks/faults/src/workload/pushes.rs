@@ -10,7 +10,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 
 use super::{Session, Workload};
-use crate::client::{Stream, Transport};
+use crate::client::{Client, Stream, Transport};
 use crate::promise::Promise;
 use crate::record::Source;
 use crate::sleep_ms;
@@ -36,6 +36,8 @@ const CREATE_MARKS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id
 struct Pusher<'a> {
     session: &'a Session,
     database: &'a str,
+    /// Has the database's own token, since no other may push.
+    client: &'a Client,
     copy: u64,
 }
 
@@ -54,8 +56,13 @@ impl Workload {
 impl Session {
     async fn push_to_a_new_database(&self, rng: &mut Rng) {
         if let Some(database) = &self.create_apart(&SCHEMA.map(Statement::new)).await {
-            let sell = |copy| Pusher { session: self, database, copy }.sell(rng.fork());
-            futures::future::join_all((0..COPIES).map(sell)).await;
+            let path = format!("databases/{database}/tokens");
+            let made =
+                self.client.call("POST", &path, json!({"access": "read_write"})).await.unwrap_or_default();
+            if let Some(client) = &made["token"].as_str().map(|token| self.client.with_token(token)) {
+                let sell = |copy| Pusher { session: self, database, client, copy }.sell(rng.fork());
+                futures::future::join_all((0..COPIES).map(sell)).await;
+            }
             self.erase(database).await;
         }
     }
@@ -134,7 +141,7 @@ impl Pusher<'_> {
     /// The result of the last step, if that succeeded.
     async fn batch(&self, steps: &[Value]) -> Option<Value> {
         let body = json!({"requests": [{"type": "batch", "batch": {"steps": steps}}]});
-        let request = self.session.client.request("POST", &format!("/db/{}/v2/pipeline", self.database));
+        let request = self.client.request("POST", &format!("/db/{}/v2/pipeline", self.database));
         let answer: Value = request.json(&body).send().await.ok()?.json().await.ok()?;
         let last = &answer["results"][0]["response"]["result"]["step_results"][steps.len() - 1];
         last.is_object().then(|| last.clone())
@@ -142,7 +149,7 @@ impl Pusher<'_> {
 
     /// Gives the last sale that is stored, which must be one of those `allowed`.
     async fn audit(&self, allowed: RangeInclusive<u64>) -> Option<u64> {
-        let Self { session, database, copy } = *self;
+        let Self { session, database, copy, .. } = *self;
         let ids = ["ledger", "sales", "lines"].map(|table| {
             format!(
                 "json((SELECT json_group_array(id ORDER BY id) FROM {table} WHERE id % {COPIES} = {copy}))"

@@ -13,7 +13,7 @@ use tidewell_sqlite::{SqliteError, Statement};
 
 use super::Connection;
 use super::lookups::Lookups;
-use crate::policy::Write;
+use crate::policy::{READ_COLUMNS_MAX, Write, digest_of_name};
 use crate::prefetch::Routes;
 
 const CACHED_STATEMENTS_MAX: usize = 32;
@@ -175,7 +175,16 @@ impl Connection {
         Ok(self.examine(text)?.0)
     }
 
-    /// The same, with its program.
+    /// Whether the statement in `text` may read a column, through triggers and actions too.
+    pub fn may_read(&self, text: &str, table: &str, column: &str) -> Result<bool, Error> {
+        self.hooks().policy.read.replace(Some(BTreeSet::new()));
+        let examined = self.examine(text);
+        let read = self.hooks().policy.read.take().unwrap_or_default();
+        examined?;
+        Ok(read.len() == READ_COLUMNS_MAX || read.contains(&(digest_of_name(table), digest_of_name(column))))
+    }
+
+    /// What [`writes_of`](Self::writes_of) gives, with the statement's program.
     pub fn examine(&self, text: &str) -> Result<(Vec<Write>, Statement), Error> {
         let (sql, written) = (sql::only_statement(text)?, &self.hooks().policy.written);
         written.replace(Some(Ok(Vec::new())));

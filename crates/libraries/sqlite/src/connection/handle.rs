@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tidewell_hrana::Error;
 use tidewell_sql_text::Table;
 
+use super::effects::Watcher;
 use super::hooks::Hooks;
 use super::vfs;
 use crate::codes::SqliteError;
@@ -32,6 +33,8 @@ pub struct Handle {
     pub(crate) left_parents: RefCell<Vec<Table>>,
     /// As last given to [`Self::run_actions`].
     pub(crate) runs_actions: Cell<bool>,
+    /// As last given to [`Self::watch_effects`].
+    pub(crate) watcher: RefCell<Option<Watcher>>,
     pub(crate) hooks: Box<dyn Hooks>,
     hooks_type: TypeId,
 }
@@ -50,6 +53,7 @@ impl Handle {
             plain: OnceCell::new(),
             left_parents: RefCell::default(),
             runs_actions: Cell::new(true),
+            watcher: RefCell::default(),
             hooks: Box::new(hooks),
             hooks_type: TypeId::of::<H>(),
         });

@@ -3,6 +3,7 @@
 mod arguments;
 mod columns;
 mod context;
+mod effects;
 mod file;
 mod handle;
 mod hooks;
@@ -17,6 +18,7 @@ mod vfs;
 
 pub use arguments::bind;
 pub use context::{Context, HANDLE_KEY, handle_of, may_begin, may_work, own_handle};
+pub use effects::{Cause, Effect, Watcher};
 pub use file::{File, Outcome};
 pub use handle::Handle;
 pub use hooks::Hooks;

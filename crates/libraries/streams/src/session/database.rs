@@ -108,14 +108,6 @@ impl Target for Database {
     fn owes_marks(&self) -> bool {
         self.0.storage.owes_marks()
     }
-
-    fn mutes_copies(&self) -> bool {
-        self.0.storage.mutes_copies()
-    }
-
-    fn predates_muting(&self) -> bool {
-        self.0.storage.predates_muting()
-    }
 }
 
 impl Guarded for Database {

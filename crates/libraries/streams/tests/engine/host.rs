@@ -20,7 +20,6 @@ use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct Conditions {
-    pub predates_muting: bool,
     pub fails_commits: bool,
     /// Commits pass the size limit.
     pub is_full: bool,
@@ -85,10 +84,6 @@ impl Storage for Conditioned<MemoryStorage> {
 }
 
 impl StreamStorage for Conditioned<MemoryStorage> {
-    fn predates_muting(&self) -> bool {
-        self.1.lock().predates_muting
-    }
-
     fn client_has_keys_off(&self) -> bool {
         self.1.lock().client_has_keys_off
     }

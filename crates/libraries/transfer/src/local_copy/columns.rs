@@ -7,13 +7,15 @@ use tidewell_core::fingerprint;
 use tidewell_sql_text::{Token, tokens};
 
 /// Whether some place holds another column after the change from one `CREATE TABLE` to the other. A column that has only
-/// a new name, and the same type, is taken to be the same one.
+/// a new name is the same one if a later column has stayed. Otherwise it may be a new one, in a dropped one's place.
 pub fn have_moved(old: &str, new: &str) -> bool {
     let (old, new) = (columns(old), columns(new));
     let has = |all: &[Column], column: &Column| all.iter().any(|it| it.name == column.name);
-    old.iter()
-        .zip(&new)
-        .any(|(was, is)| was.name != is.name && (has(&new, was) || has(&old, is) || was.kind != is.kind))
+    let pairs = Vec::from_iter(old.iter().zip(&new));
+    let has_moved = |(was, is): &(&Column, &Column)| {
+        was.name != is.name && (has(&new, was) || has(&old, is) || was.kind != is.kind)
+    };
+    pairs.iter().any(has_moved) || pairs.last().is_some_and(|(was, is)| was.name != is.name)
 }
 
 /// A summary has this many characters for each table: hashes of its name and of its columns' names, and their count.
@@ -93,7 +95,13 @@ fn only_a_place_that_holds_another_column_counts() {
     for same in ["(id, \"A\" TEXT, b, c)", "(id, a TEXT) WITHOUT ROWID", "(id, z TEXT, b DECIMAL(5, 2))"] {
         assert!(!moved(same), "{same}");
     }
-    for other in ["(id, b DECIMAL(5, 2))", "(id, b, a)", "(id, z TEXT, a TEXT, b)", "(id, a, c TEXT)"] {
+    for other in [
+        "(id, b DECIMAL(5, 2))",
+        "(id, b, a)",
+        "(id, z TEXT, a TEXT, b)",
+        "(id, a, c TEXT)",
+        "(id, a, c DECIMAL)",
+    ] {
         assert!(moved(other), "{other}");
     }
 }

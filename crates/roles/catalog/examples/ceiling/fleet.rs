@@ -67,6 +67,7 @@ impl Fleet {
                 process: tidewell_wire::row::Process { node: name.clone(), incarnation: INCARNATION },
                 keys: tidewell_net::Keys::of_secrets(&[&members.credentials.secret], None),
                 plaintext: true,
+                waits_for_version: |_| false,
             });
             let (listener, zone) = (TcpListener::bind("127.0.0.1:0").await?, number % ZONES);
             let kind = if matches!(role, Role::Log | Role::Page) { "storage" } else { "front" };

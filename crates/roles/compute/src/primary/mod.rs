@@ -362,14 +362,6 @@ impl<R: Requester> StreamStorage for PrimaryStorage<R> {
         self.0.pages.claim.row().extras.has_namesakes
     }
 
-    fn mutes_copies(&self) -> bool {
-        self.0.pages.claim.context.node.versions().may_use(tidewell_wire::version::Version::RELEASE_0_4)
-    }
-
-    fn predates_muting(&self) -> bool {
-        !self.0.pages.claim.row().extras.has_only_muted_copies
-    }
-
     fn owes_marks(&self) -> bool {
         !self.0.pages.claim.row().extras.owed_marks.is_empty()
     }

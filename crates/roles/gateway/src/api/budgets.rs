@@ -24,7 +24,7 @@ use super::state::computes_of;
 use super::teams::{Account, given, unheard};
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_4};
+use crate::gateway::Gateway;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -74,7 +74,7 @@ pub(super) fn changed(budget: Budget, change: Option<Option<MonthlyChange>>) -> 
 
 impl Gateway {
     pub(super) async fn tabs(&self, teams: Vec<String>) -> Result<Vec<Tab>> {
-        Ok(match is_0_4(&self.node).await? {
+        Ok(match self.node.versions().may_use(Version::RELEASE_0_4) {
             true => self.node.catalog.call(&ReadTabs(teams)).await?,
             false => vec![Tab::default(); teams.len()],
         })
@@ -86,14 +86,18 @@ impl Gateway {
 
     pub(super) async fn require_budgets(&self) -> Result<()> {
         let why = "budgets, blocks and totals need the upgrade to 0.4.0 to be final";
-        is_0_4(&self.node).await?.then_some(()).ok_or_else(|| Failure::conflict("CONFLICT", why))
+        self.node
+            .versions()
+            .may_use(Version::RELEASE_0_4)
+            .then_some(())
+            .ok_or_else(|| Failure::conflict("CONFLICT", why))
     }
 
     /// Why nothing new may start on the database, as of when its row was read or later.
     pub(super) async fn halt(&self, row: &Row) -> Result<Option<Halt>> {
         if computes_of(row).next().is_some() || row.team.is_none() && row.settings.monthly.is_none() {
             return Ok(row.extras.allowance.as_ref().and_then(|allowance| allowance.halt));
-        } else if !is_0_4(&self.node).await? {
+        } else if !self.node.versions().may_use(Version::RELEASE_0_4) {
             return Ok(None);
         }
         self.read_halt(row.id).await

@@ -16,6 +16,7 @@ use tidewell_wire::changes::{AwaitChanges, Changed, Followed, Mark, News};
 use tidewell_wire::names::split;
 use tidewell_wire::row::Row;
 use tidewell_wire::sync::ReadLastChange;
+use tidewell_wire::version::Version;
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
@@ -24,7 +25,7 @@ use super::extract::{Follower, Query, wait_time};
 use super::state::Activity;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_4};
+use crate::gateway::Gateway;
 
 const ROWS_A_CALL: u32 = 1000;
 /// Until an upgrade from 0.3.0 is final, a wait is made of passes.
@@ -157,7 +158,7 @@ pub async fn list_changes(
     let cursor = cursor.as_deref().map_or(Some(Cursor::default()), Cursor::parse);
     let mut cursor =
         cursor.ok_or_else(|| Failure::bad_request("the cursor is not one that this call gave"))?;
-    let (has_bulletin, mut is_first) = (is_0_4(&gateway.node).await?, true);
+    let (has_bulletin, mut is_first) = (gateway.node.versions().may_use(Version::RELEASE_0_4), true);
     loop {
         let Found { deleted, mut changed, more } = if has_bulletin && cursor.pass.is_none() {
             let (mark, deletions_from, wait) =

@@ -11,6 +11,7 @@ use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::keyring::DEFAULT_GROUP;
 use tidewell_wire::names::split;
 use tidewell_wire::row::{Limits, Row, Settings};
+use tidewell_wire::version::Version;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
@@ -22,7 +23,7 @@ use super::usage::Usage;
 use super::warm::Resident;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_4};
+use crate::gateway::Gateway;
 use crate::routing::Meant;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -202,7 +203,7 @@ pub struct SettingsChange {
 
 impl SettingsChange {
     pub async fn require_version(self, gateway: &Gateway) -> Result<()> {
-        if self.row_changes == Some(true) && !is_0_4(&gateway.node).await? {
+        if self.row_changes == Some(true) && !gateway.node.versions().may_use(Version::RELEASE_0_4) {
             return Err(Failure::conflict("CONFLICT", "row_changes needs the upgrade to 0.4.0 to be final"));
         }
         Ok(())

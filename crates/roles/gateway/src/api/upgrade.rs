@@ -5,7 +5,7 @@ use axum::extract::State;
 use serde::Serialize;
 use tidewell_wire::catalog::CatalogError;
 use tidewell_wire::fleet::{ListNodes, NodeInfo, NodeReport, Role};
-use tidewell_wire::version::{Finalize, Laggards, ReadVersion};
+use tidewell_wire::version::{Finalize, Laggards};
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -46,8 +46,7 @@ pub(super) fn restarts_safely(nodes: &[NodeReport]) -> impl Fn(&NodeReport) -> b
 
 impl Gateway {
     async fn upgrade(&self) -> Result<Json<Upgrade>> {
-        let catalog = &self.node.catalog;
-        let (version, nodes) = tokio::try_join!(catalog.call(&ReadVersion), catalog.call(&ListNodes))?;
+        let (version, nodes) = tokio::try_join!(self.node.ask_version(), self.node.catalog.call(&ListNodes))?;
         let newest_of = |node: &NodeReport| Some(node.vitals.versions.filter(|_| node.state.alive)?.newest);
         let newest = nodes.iter().filter_map(newest_of).fold(version.required, Ord::max);
         let mut older: Vec<_> =

@@ -140,8 +140,13 @@ impl Site {
         loop {
             // Each is boxed, so that a connection keeps no room for the other.
             let answer_poll = |request| self.answer(request, place).boxed();
-            let (unread, meant) =
-                Box::pin(Direct::serve(&self.gateway, place, (&mut socket, received), answer_poll)).await?;
+            let (unread, meant) = match self.gateway.node.knows_version() {
+                true => {
+                    Box::pin(Direct::serve(&self.gateway, place, (&mut socket, received), answer_poll))
+                        .await?
+                }
+                false => (received, Meant::now()),
+            };
             (socket, received) =
                 Box::pin(self.serve_with_hyper(Loan::new(socket, unread), place, meant)).await?;
         }
@@ -213,6 +218,10 @@ impl Site {
             let why = "a database can't be encrypted with a key of its own, so this request did not run. Remove \
                 remoteEncryptionKey, and encrypt values before you store them";
             Failure::bad_request(why).into_response()
+        } else if let Err(failure) = self.require_version(request.uri().path()).await {
+            drop(Lingering::new(request.into_body()));
+            self.gateway.metrics.failed(&failure);
+            failure.into_response()
         } else if let Some(address) = sql::Address::of(&request) {
             endpoints::answer(&self.copier, place, address, request).await
         } else {
@@ -230,6 +239,16 @@ impl Site {
             headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
         }
         Ok(response)
+    }
+
+    /// What a request does may depend on the cluster's version. The calls on nodes don't, and a catalog that can't yet give
+    /// that version may need them.
+    async fn require_version(&self, path: &str) -> Result<(), Failure> {
+        let node = &self.gateway.node;
+        if !node.knows_version() && !path.starts_with("/api/v1/nodes") {
+            Box::pin(node.ask_version()).await?;
+        }
+        Ok(())
     }
 
     async fn manage(&self, request: Request<Body>, place: &Place) -> Result<Response, Infallible> {

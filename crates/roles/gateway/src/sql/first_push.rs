@@ -1,7 +1,7 @@
 //! Keeps a local copy from pushing into a later database of the same name.
 //!
 //! A push doesn't name its database. But it begins by reading the copy's mark, and one that finds none sends every change
-//! that the copy has made. So a team's token, which opens any database of a name, may not push. For the admin's, and for one
+//! that the copy has made. So the admin's token and a team's, which open any database of a name, may not push. For one
 //! that a team has signed for one name, that answer is given only if no earlier database of the name has the mark.
 
 use tidewell_hrana::push::{self, OPENING_BYTES, READ_MARK, reader_of_mark};
@@ -10,16 +10,17 @@ use tidewell_wire::keyring::Reach;
 
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
+use crate::routing::{Destination, Meant};
 
-/// `body` is a pipeline's JSON.
-pub fn refuse_teams_token(grant: &Grant, body: &[u8]) -> Result<()> {
-    if grant.team().is_some()
-        && !matches!(grant.reach(), Reach::Database(_))
-        && push::seems_a_whole_push(body)
-    {
+/// `body` is a pipeline's JSON. The gateway's own writes of marks have a push's form, and name their database by its id.
+pub fn refuse_wide_token(Destination { grant, meant, .. }: Destination<'_>, body: &[u8]) -> Result<()> {
+    let is_of_one = matches!(grant, Grant::Database { .. })
+        || matches!(grant.reach(), Reach::Database(_))
+        || matches!(meant, Meant::Exactly(_));
+    if !is_of_one && push::seems_a_whole_push(body) {
         return Err(Failure::forbidden(
-            "a team's token can't push, since the copy's writes could reach a later database of the same name. Give the \
-             copy a token for its own database, from `tidewell db token NAME`, and push again",
+            "the admin's token and a team's can't push, since the copy's writes could reach a later database of the same \
+             name. Give the copy a token for its own database, from `tidewell db token NAME`, and push again",
         ));
     }
     Ok(())

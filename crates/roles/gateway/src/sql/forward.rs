@@ -88,7 +88,7 @@ struct Rest {
 impl Gateway {
     /// On a stream that has a baton, a failure becomes an answer whose statements have failed.
     pub async fn forward(self: &Arc<Self>, query: &Query<'_>) -> Result<Answer> {
-        super::first_push::refuse_teams_token(query.to.grant, &query.body)?;
+        super::first_push::refuse_wide_token(query.to, &query.body)?;
         let started = Instant::now();
         let errand = Forwarding::new(self, query);
         // The client has gone, and can't know whether this ran. Its next request may be the start of another try.

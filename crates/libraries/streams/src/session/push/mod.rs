@@ -61,10 +61,10 @@ impl<'a> Request<'a> {
         let arrival = Arrival { database: &database, pushers: database.pushers(), at: self.stream.arrival };
         let outcome =
             run_piece(self, &arrival, earlier, push, &mut step_results).map(|next| self.stream.push = next);
-        self.stream
-            .connection
-            .iter_mut()
-            .for_each(|connection| connection.allow(Effects::TriggersAndActions));
+        if let Some(connection) = &mut self.stream.connection {
+            connection.handle().watch_effects(None);
+            connection.allow(Effects::TriggersAndActions);
+        }
         if let Err(error) = outcome {
             if self.refuses(&error) {
                 return Err(error);

@@ -2,19 +2,62 @@
 
 use super::*;
 
+fn delete(table: &str, id: i64) -> Stmt {
+    change(&format!("DELETE FROM {table} WHERE id IS ?"), &[id])
+}
+
+/// Gives the refusal of a push, which must have changed nothing.
+async fn refused(db: &TestDb, changes: &[Stmt]) -> String {
+    let before = db.position();
+    let refusal = db.push((0, 9), changes).await.expect_err(&format!("{changes:?} was stored"));
+    assert_eq!(db.position(), before);
+    refusal
+}
+
 #[tokio::test]
-async fn a_keys_action_reaches_only_children_whose_parent_is_gone_at_the_end_of_a_push() {
+async fn a_child_is_moved_before_its_parent_goes_or_not_at_all() {
+    let db = TestDb::new(FAMILY).await;
     let adopt = change("UPDATE \"orders\" SET \"user\" = ? WHERE \"id\" = ?", &[2, 2]);
-    let keep = |id| change("UPDATE orders SET user = ? WHERE id IS ?", &[1, id]);
-    for (changes, orders, lines) in [
-        (vec![delete_user(1), add("users", [1, 7]), keep(1), keep(2)], "1|1;2|1", "1|1"),
-        (vec![delete_user(1), adopt], "2|2", "1|Null"),
+    let save = || upsert("orders", "user", [1, 2]);
+    for later in [vec![adopt.clone()], vec![save()], vec![delete("orders", 1), save()]] {
+        let refusal = refused(&db, &[&[delete_user(1)], &later[..]].concat()).await;
+        assert!(refusal.contains("of orders"), "{refusal}");
+    }
+    db.push((0, 9), &[adopt, delete_user(1)]).await.unwrap();
+    assert_eq!([db.all("orders").await, db.all("lines").await], ["2|2", "1|Null"]);
+}
+
+#[tokio::test]
+async fn a_new_child_of_a_deleted_parent_is_refused() {
+    let changes = [delete("orders", 1), upsert("lines", "of", [2, 1])];
+    assert!(refused(&TestDb::new(FAMILY).await, &changes).await.contains("FOREIGN KEY"));
+}
+
+/// A copy with its keys on sends each action as a change, and one with them off still has the old reference.
+#[tokio::test]
+async fn an_action_fires_its_triggers_once_and_no_upsert_undoes_it() {
+    let clear = Stmt::new("UPDATE lines SET of = ? WHERE id IS ?").with_args([Value::Null, 1.into()]);
+    for (later, count) in [(clear, "1"), (upsert("lines", "of", [1, 1]), "2")] {
+        let db = TestDb::new(&format!(
+            "{FAMILY}; CREATE TABLE log (id); CREATE TRIGGER t AFTER UPDATE ON lines BEGIN INSERT INTO log VALUES (1); END"
+        ))
+        .await;
+        db.push((0, 9), &[delete("orders", 1), later]).await.unwrap();
+        assert_eq!(db.all("lines").await, "1|Null");
+        assert_eq!(db.stream().ok("SELECT count(*) FROM log").await, count);
+    }
+}
+
+#[tokio::test]
+async fn nothing_goes_by_rowid_where_a_cascade_or_a_trigger_removes_or_keeps_rows() {
+    for schema in [
+        "CREATE TABLE notes (n REFERENCES users ON DELETE CASCADE)",
+        "CREATE TABLE notes (n); CREATE TRIGGER t AFTER UPDATE ON users BEGIN DELETE FROM notes; END",
+        "CREATE TABLE notes (n); CREATE TRIGGER t BEFORE INSERT ON notes WHEN new.n = 9 BEGIN SELECT RAISE(IGNORE); END",
     ] {
-        let db = TestDb::new(FAMILY).await;
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!([db.all("orders").await, db.all("lines").await], [orders, lines], "{changes:?}");
-        db.stream().ok("DELETE FROM users").await;
-        assert_eq!(db.all("orders").await, "");
+        let db = TestDb::new(&format!("{FAMILY}; {schema}")).await;
+        assert!(refused(&db, &[note(1), delete_note(1)]).await.contains("needs a primary key"), "{schema}");
+        db.push((0, 9), &[note(1)]).await.unwrap();
     }
 }
 
@@ -36,21 +79,22 @@ async fn a_pushed_rebuild_keeps_the_children() {
 async fn a_key_changes_only_if_no_child_would_have_to_follow() {
     let rename = |id, name| change("UPDATE users SET name = ? WHERE id IS ?", &[name, id]);
     let point = |id, of| change("UPDATE pets SET of = ? WHERE id IS ?", &[of, id]);
-    for (changes, cure, pets) in [
-        (vec![rename(1, 5)], vec![point(1, 5)], "1|5;2|2"),
-        (vec![upsert("users", "name", [1, 5])], vec![point(1, 5)], "1|5;2|2"),
-        (vec![rename(1, 5), add("users", [7, 1])], vec![point(1, 5)], "1|5;2|2"),
-        (vec![rename(2, 5), rename(1, 2)], vec![point(2, 5), point(1, 2)], "1|2;2|5"),
-        (vec![delete_user(2), rename(1, 2)], vec![point(1, 2)], "1|2"),
+    for changes in [
+        vec![rename(1, 5)],
+        vec![rename(1, 5), point(1, 5)],
+        vec![upsert("users", "name", [1, 5])],
+        vec![rename(1, 5), add("users", [7, 1])],
+        vec![rename(2, 5), rename(1, 2)],
+        vec![delete_user(2), rename(1, 2)],
     ] {
         let db = TestDb::new(&format!(
             "{FAMILY}; CREATE TABLE pets (id PRIMARY KEY, of REFERENCES users (name) ON DELETE CASCADE ON UPDATE CASCADE);
             INSERT INTO pets VALUES (1, 1), (2, 2)"
         ))
         .await;
-        assert!(db.push((0, 9), &changes).await.unwrap_err().contains("ON UPDATE"), "{changes:?}");
-        db.push((0, 9), &[&changes[..], &cure].concat()).await.unwrap();
-        assert_eq!(db.all("pets").await, pets, "{changes:?}");
+        assert!(refused(&db, &changes).await.contains("ON UPDATE"), "{changes:?}");
+        db.push((0, 9), &[point(1, 5), rename(1, 5)]).await.unwrap();
+        assert_eq!(db.all("pets").await, "1|5;2|2");
     }
 }
 
@@ -76,42 +120,19 @@ async fn a_child_that_may_be_meant_for_either_holder_of_a_key_is_refused() {
 
 /// A `REPLACE` has this form too.
 #[tokio::test]
-async fn a_row_that_takes_a_deleted_ones_key_gets_none_of_its_children() {
+async fn a_key_is_used_again_only_once_the_copy_has_deleted_its_children() {
     let db = TestDb::new(FAMILY).await;
-    let delete = |id| change("DELETE FROM orders WHERE id IS ?", &[id]);
-    let changes = [
-        delete_user(1),
-        upsert("users", "name", [1, 7]),
-        upsert("orders", "user", [4, 1]),
-        delete(1),
-        delete(2),
-    ];
-    for count in 2..5 {
-        let refusal =
-            db.push((0, 9), &changes[..count]).await.expect_err("the new user has the old one's orders");
-        assert!(refusal.contains("has children"), "{refusal}");
+    let clear = Stmt::new("UPDATE lines SET of = ? WHERE id IS ?").with_args([Value::Null, 1.into()]);
+    let own_actions = [delete_user(1), delete("orders", 1), clear, delete("orders", 2)];
+    let reuse = [upsert("users", "name", [1, 7]), upsert("orders", "user", [2, 1])];
+    for count in 1..4 {
+        for between in [vec![], vec![add("users", [8, 8])]] {
+            let refusal = refused(&db, &[&own_actions[..count], &between, &reuse].concat()).await;
+            assert!(refusal.contains("has children"), "{refusal}");
+        }
     }
-    db.push((0, 9), &changes).await.unwrap();
-    assert_eq!(db.all("orders").await, "4|1");
-}
-
-#[tokio::test]
-async fn a_reused_id_is_refused_until_the_push_deals_with_its_children() {
-    for (cure, orders) in [
-        (change("DELETE FROM orders WHERE id IS ?", &[1]), ""),
-        (change("UPDATE orders SET user = ? WHERE id IS ?", &[2, 1]), "1|2"),
-    ] {
-        let db = TestDb::new(
-            "CREATE TABLE users (id INTEGER PRIMARY KEY, name); INSERT INTO users VALUES (1, 1), (2, 2);
-            CREATE TABLE orders (id PRIMARY KEY, user REFERENCES users ON DELETE CASCADE);
-            INSERT INTO orders VALUES (1, 2)",
-        )
-        .await;
-        let changes = [delete_user(2), upsert("users", "name", [2, 7]), cure];
-        assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
-        db.push((0, 9), &changes).await.unwrap();
-        assert_eq!(db.all("orders").await, orders);
-    }
+    db.push((0, 9), &[&own_actions[..], &reuse].concat()).await.unwrap();
+    assert_eq!([db.all("orders").await, db.all("lines").await], ["2|1", "1|Null"]);
 }
 
 /// Release 0.3.0 let a cascade change the keys of a copy's rows, and left this note.
@@ -137,13 +158,11 @@ async fn a_row_that_comes_back_with_another_unique_value_loses_no_children() {
         upsert("users", "name", [2, 7]),
         change("UPDATE pets SET of = ? WHERE id IS ?", &[7, 1]),
     ];
-    assert!(db.push((0, 9), &changes[..2]).await.unwrap_err().contains("has children"));
-    db.push((0, 9), &changes).await.unwrap();
-    assert_eq!(db.all("pets").await, "1|7");
+    assert!(refused(&db, &changes).await.contains("has children"));
 }
 
 #[tokio::test]
-async fn a_late_cascade_leaves_no_wrong_count() {
+async fn a_cascade_leaves_no_wrong_count() {
     let db = TestDb::new(
         "CREATE TABLE tags (id PRIMARY KEY, n); INSERT INTO tags VALUES (1, 0), (2, 1);
         CREATE TABLE posts (id PRIMARY KEY, tag REFERENCES tags ON DELETE CASCADE); INSERT INTO posts VALUES (3, 2);
@@ -154,7 +173,7 @@ async fn a_late_cascade_leaves_no_wrong_count() {
         change("DELETE FROM tags WHERE id IS ?", &[2]),
         change("UPDATE tags SET id = ? WHERE id IS ?", &[2, 1]),
     ];
-    assert!(db.push((0, 9), &changes).await.unwrap_err().contains("wrong parent"));
+    assert!(refused(&db, &changes).await.contains("has children"));
 }
 
 /// These bytes also come from a copy that has deleted a user and added another, who must get none of those orders.

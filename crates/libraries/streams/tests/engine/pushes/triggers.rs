@@ -69,7 +69,7 @@ async fn a_push_writes_nothing_that_a_trigger_writes() {
 #[tokio::test]
 async fn an_upserts_value_is_left_out_only_if_the_trigger_would_overwrite_it() {
     for (when, effect, row) in [
-        ("", "at = at + 1 WHERE id = new.id", Some("1|7|6")),
+        ("", "at = at + 1 WHERE id = new.id", None),
         ("", "at = 5 WHERE id = new.id", Some("1|7|5")),
         ("", "at = 3 WHERE id = new.id", Some("1|7|3")),
         ("WHEN new.at = old.at", "at = 9 WHERE id = new.id", None),
@@ -104,7 +104,8 @@ async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_l
     for (triggers, generation, log) in [
         (AUDITS, 0, Some("1|0;2|new")),
         (AUDITS, 1, None),
-        (guard, 1, Some("1|0")),
+        (guard, 0, None),
+        (guard, 1, None),
         (COUNTS, 0, None),
         (COUNTS, 1, None),
         (&child, 1, None),
@@ -123,7 +124,11 @@ async fn a_deletion_and_an_insert_of_one_key_are_stored_only_if_their_triggers_l
                 }
             } else {
                 let pushed = db.push((generation, 9), &changes).await;
-                assert_eq!(pushed.is_err_and(|it| it.contains("by UPDATE")), log.is_none(), "{triggers}");
+                assert_eq!(
+                    pushed.is_err_and(|it| it.contains("by UPDATE") || it == "no"),
+                    log.is_none(),
+                    "{triggers}"
+                );
             }
             let due = log.map_or(["1|100|5", "1|0"], |log| ["1|7|5", log]);
             assert_eq!([db.all("sales").await, db.all("log").await], due, "{triggers}");
@@ -196,9 +201,8 @@ async fn a_deletion_that_may_be_a_replaces_is_stored_only_if_no_trigger_can_tell
 async fn a_replayed_upsert_brings_back_no_stale_count() {
     let db = shop_with(COUNTS).await;
     let changes = [save([2, 2, 0]), delete("log", 1), upsert("log", "n", [1, 0])];
-    assert!(db.push((1, 9), &changes).await.unwrap_err().contains(OWNED));
-    db.push((1, 9), &[&changes[1..], &changes[..1]].concat()).await.unwrap();
-    assert_eq!(db.all("log").await, "1|1");
+    assert!(db.push((1, 9), &changes).await.unwrap_err().contains("by UPDATE"));
+    assert_eq!(db.all("log").await, "1|0");
 }
 
 #[tokio::test]
@@ -227,7 +231,8 @@ async fn triggers_and_cascades_set_each_other_off_as_for_an_ordinary_client() {
         CREATE TRIGGER u AFTER DELETE ON users BEGIN INSERT INTO log (n) SELECT count(*) FROM orders; END"
     ))
     .await;
-    db.push((0, 9), &[save([2, 2, 0]), delete_user(1)]).await.unwrap();
+    db.push((0, 2), &[save([2, 2, 0])]).await.unwrap();
+    db.push((0, 4), &[delete_user(1)]).await.unwrap();
     assert_eq!([db.all("orders").await, db.all("log").await], ["", "1|0;2|2;3|0"]);
 }
 
@@ -241,49 +246,106 @@ async fn a_parent_that_a_trigger_keeps_keeps_its_children() {
     )
     .await;
     let reuses_the_key = [delete("sales", 1), upsert("lines", "of", [4, 2]), save([1, 7, 9])];
-    assert!(db.push((0, 9), &reuses_the_key).await.unwrap_err().contains("comes back"));
-    db.push((0, 9), &[delete("sales", 1), delete("sales", 2), set("lines", "of", 5), delete("lines", 1)])
-        .await
-        .unwrap();
+    assert!(db.push((0, 9), &reuses_the_key).await.unwrap_err().contains("may have kept"));
+    // A copy with its keys on sends its own cascade.
+    let cascades = [delete("sales", 1), delete("lines", 1), delete("lines", 2)];
+    assert!(db.push((0, 9), &cascades).await.unwrap_err().contains("a trigger keeps"));
+    db.push((0, 9), &[delete("sales", 1), delete("sales", 2), delete("lines", 1)]).await.unwrap();
     assert_eq!([db.all("sales").await, db.all("lines").await], ["1|100|9", "2|1"]);
 }
 
-/// Its receipt is as release 0.3.0 wrote it.
+/// Its program has created the trigger, or it is from release 0.3.0.
 #[tokio::test]
-async fn a_copy_whose_triggers_still_run_deletes_nothing_twice() {
+async fn a_copy_whose_triggers_run_deletes_nothing_twice() {
     let db = shop_with(
-        "INSERT INTO log VALUES (2, 0), (3, 0);
+        "INSERT INTO log VALUES (2, 0), (3, 0), (4, 0);
         CREATE TRIGGER t AFTER INSERT ON sales BEGIN DELETE FROM log WHERE id = (SELECT min(id) FROM log); END",
     )
     .await;
-    db.push((0, 1), &[set("sales", "n", 1)]).await.unwrap();
-    let receipt = db
-        .stream()
-        .ok("DELETE FROM turso_sync_last_change_id WHERE pull_gen ISNULL RETURNING change_id")
-        .await;
-    let receipt = receipt.replace(",\"is_muted\":true", "");
-    db.stream()
-        .ok(&format!("INSERT INTO turso_sync_last_change_id VALUES ('me/receipt', NULL, '{receipt}')"))
-        .await;
-    assert!(db.push((0, 9), &[delete("log", 1), save([2, 2, 0])]).await.unwrap_err().contains(OWNED));
-    assert_eq!(db.all("log").await, "1|0;2|0;3|0");
+    for generation in 0..3 {
+        assert!(
+            db.push((generation, 9), &[delete("log", 4), save([9, 2, 0])])
+                .await
+                .unwrap_err()
+                .contains("twice")
+        );
+        db.push((generation, 2), &[set("sales", "n", generation)]).await.unwrap();
+    }
+    db.push((2, 4), &[delete("log", 4)]).await.unwrap();
+    db.push((2, 6), &[save([9, 2, 0])]).await.unwrap();
+    assert_eq!(db.all("log").await, "2|0;3|0");
 }
 
-/// A copy of release 0.3.0 can't be told from a muted one until it has pushed and then pulled.
 #[tokio::test]
-async fn nor_does_one_that_has_never_pushed() {
+async fn a_second_save_is_stored_until_a_pull_whatever_the_trigger_reads() {
+    for (head, at) in
+        [("ON sales", "at + 1"), ("ON sales WHEN new.at = old.at", "old.at + 1"), ("OF n ON sales", "at + 1")]
+    {
+        let trigger = format!(
+            "CREATE TRIGGER t AFTER UPDATE {head} BEGIN UPDATE sales SET at = {at} WHERE id = new.id; END"
+        );
+        let db = shop_with(&trigger).await;
+        db.push((0, 2), &[save([1, 7, 5]), save([1, 8, 5])]).await.unwrap();
+        db.moved().push((0, 4), &[save([1, 9, 5])]).await.unwrap();
+        assert_eq!(db.all("sales").await, "1|9|8", "{trigger}");
+        db.push((0, 6), &[save([1, 9, 5])]).await.unwrap();
+        // The copy has pulled, so this value is its program's own.
+        assert!(db.push((1, 2), &[save([1, 3, 5])]).await.unwrap_err().contains(OWNED), "{trigger}");
+    }
+}
+
+#[tokio::test]
+async fn an_upsert_that_changes_nothing_fires_no_trigger_of_its_key() {
     let db = shop_with(
-        "INSERT INTO log VALUES (2, 0), (3, 0), (4, 0), (5, 0), (6, 0), (7, 0);
-        CREATE TRIGGER t AFTER INSERT ON sales BEGIN DELETE FROM log WHERE id = (SELECT min(id) FROM log); END",
+        "CREATE TRIGGER g BEFORE UPDATE OF id ON sales BEGIN SELECT RAISE(ABORT, 'no'); END;
+        CREATE TRIGGER u AFTER UPDATE ON sales BEGIN UPDATE log SET n = n + 1; END",
     )
     .await;
-    db.conditions.lock().predates_muting = true;
-    let both = |id| [delete("log", id), save([id + 1, 2, 0])];
-    assert!(db.push((3, 2), &both(1)).await.unwrap_err().contains("twice"));
-    db.push((3, 2), &[delete("log", 1)]).await.unwrap();
-    assert!(db.push((3, 9), &both(2)).await.unwrap_err().contains("twice"));
-    assert_eq!(db.all("log WHERE id < 4").await, "2|0;3|0", "the trigger deleted twice");
-    db.push((4, 2), &both(2)).await.unwrap();
-    db.push((4, 9), &both(4)).await.unwrap();
-    assert_eq!(db.all("log").await, "6|0;7|0");
+    db.push((0, 9), &[save([1, 100, 5])]).await.unwrap();
+    assert_eq!(db.all("log").await, "1|1");
+}
+
+#[tokio::test]
+async fn an_upsert_fires_an_inserts_trigger_only_in_the_copy() {
+    for (body, is_stored) in [
+        ("SELECT RAISE(ABORT, 'a new sale has no time')", true),
+        ("SELECT RAISE(IGNORE)", true),
+        ("SELECT RAISE(ABORT, 'no') FROM log", false),
+        ("UPDATE log SET n = 1", false),
+    ] {
+        let db = shop_with(&format!("CREATE TRIGGER t BEFORE INSERT ON sales WHEN new.at BEGIN {body}; END"))
+            .await;
+        let pushed = db.push((0, 9), &[save([1, 7, 5])]).await;
+        assert_eq!(pushed.is_err_and(|it| it.contains("by UPDATE")), !is_stored, "{body}");
+        let sales = if is_stored { "1|7|5" } else { "1|100|5" };
+        assert_eq!([db.all("sales").await, db.all("log").await], [sales, "1|0"], "{body}");
+    }
+}
+
+/// The program's `OR REPLACE` would have overridden the trigger's clause.
+#[tokio::test]
+async fn a_conflict_in_a_trigger_is_refused_until_the_trigger_says_on_conflict() {
+    let trigger = |insert| format!("CREATE TRIGGER t AFTER INSERT ON sales BEGIN {insert}; END");
+    let db = shop_with(&trigger("INSERT OR IGNORE INTO log VALUES (1, 9)")).await;
+    assert!(db.push((0, 9), &[save([2, 2, 0])]).await.unwrap_err().contains("ON CONFLICT"));
+    db.stream().ok("DROP TRIGGER t").await;
+    db.stream().ok(&trigger("INSERT INTO log VALUES (1, 9) ON CONFLICT DO NOTHING")).await;
+    db.push((0, 9), &[save([2, 2, 0])]).await.unwrap();
+    assert_eq!([db.all("sales").await, db.all("log").await], ["1|100|5;2|2|0", "1|0"]);
+}
+
+#[tokio::test]
+async fn a_last_column_goes_back_to_its_default_unless_it_may_be_new() {
+    let db = shop_with("").await;
+    let mut clear = [delete("sales", 1), save([1, 7, 0])];
+    clear[1].args[2] = Value::Null;
+    for generation in 1..3 {
+        assert!(db.push((generation, 9), &clear).await.unwrap_err().contains("puts at back"));
+        db.push((generation, 2), &[set("sales", "n", 1)]).await.unwrap();
+    }
+    db.push((3, 9), &clear).await.unwrap();
+    db.stream().ok("ALTER TABLE sales ADD owner TEXT DEFAULT \"nobody\"").await;
+    db.stream().ok("UPDATE sales SET owner = 'ann'").await;
+    assert!(db.push((4, 9), &clear).await.unwrap_err().contains("puts owner back"));
+    assert_eq!(db.all("sales").await, "1|7|Null|ann");
 }

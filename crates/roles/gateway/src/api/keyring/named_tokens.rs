@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tidewell_wire::keyring::{Access, Key, Kind, Previews, Purpose, Reach, Terms};
+use tidewell_wire::version::Version;
 use utoipa::ToSchema;
 
 use super::{Ring, Whose};
@@ -13,7 +14,7 @@ use crate::api::extract::{Input, Name, rfc3339};
 use crate::api::tokens::{Token, expiry};
 use crate::auth::{Grant, Scope, Secret};
 use crate::failure::{Failure, Result};
-use crate::gateway::{Gateway, is_0_4};
+use crate::gateway::Gateway;
 use crate::names::{check_name, is_protocol_version};
 
 /// The catalog counts up to so many names at each creation.
@@ -101,7 +102,7 @@ async fn for_previews(gateway: &Gateway, previews: Previews) -> Result<Reach> {
     }
     if previews.databases_max > Some(DATABASES_MAX) {
         Err(Failure::bad_request(format_args!("databases_max must be at most {DATABASES_MAX}")))
-    } else if is_0_4(&gateway.node).await? {
+    } else if gateway.node.versions().may_use(Version::RELEASE_0_4) {
         Ok(Reach::Previews(previews.into()))
     } else {
         Err(Failure::conflict(

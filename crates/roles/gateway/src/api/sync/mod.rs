@@ -23,7 +23,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, Version, header};
+use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tidewell_core::Position;
 use tidewell_wire::row::Row;
@@ -116,15 +116,13 @@ async fn serve(
         let (grant, fixed) = Box::pin(gateway.authority.authenticate_shape(place, token)).await?;
         Box::pin(gateway.claim(place, &grant)).await?;
         let (grant, to) = (&grant, address.destination(&grant)?);
-        return Puller { gateway, place, till, grant, to, version: head.version }
-            .shape(&head.uri, fixed)
-            .await;
+        return Puller { gateway, place, till, grant, to }.shape(&head.uri, fixed).await;
     }
     let grant = &Box::pin(admit(gateway, place, bearer(&head.headers))).await??;
     let to = address.destination(grant)?;
     let body = Box::pin(gateway.bodies.read(gateway.bodies.payer(to), body, REQUEST_BYTES_MAX)).await;
     let body = body.map_err(|unread| unread.failure)?;
-    let puller = Puller { gateway, place, till, grant, to, version: head.version };
+    let puller = Puller { gateway, place, till, grant, to };
     if endpoint == Endpoint::PullUpdates {
         return Box::pin(puller.pull_updates(body)).await;
     }
@@ -208,7 +206,6 @@ struct Puller<'a> {
     till: &'a Till,
     grant: &'a Grant,
     to: Destination<'a>,
-    version: Version,
 }
 
 impl Puller<'_> {

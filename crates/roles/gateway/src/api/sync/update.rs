@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use axum::http::{Version, header};
+use axum::http::header;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -460,7 +460,8 @@ impl Puller<'_> {
         let length = opening_bytes + pages.iter().map(|page| layout.bytes_of(page)).sum::<usize>();
         let mut response = respond(*position, BYTES, streamed(opening.chain(self.guard(row, chunks).await?)));
         // Messages have no end mark, and Python notices a missing last chunk, but not a body short of its length.
-        if *layout != Layout::Messages || self.version == Version::HTTP_10 {
+        // A proxy that asks in HTTP/1.0 would pass a length on, and without one it sends chunks itself.
+        if *layout != Layout::Messages {
             response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
         }
         Ok(response)

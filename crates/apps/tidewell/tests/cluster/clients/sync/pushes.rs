@@ -35,6 +35,8 @@ async fn expire(api: &Api, shop: &Database, position: Option<u64>) {
 #[tokio::test]
 async fn a_large_push_may_end_with_a_rollback_and_no_cursor_writes_a_mark() {
     let (_cluster, api, shop) = open_shop().await;
+    let token = api.post("databases/shop/tokens", json!({"access": "read_write"})).await;
+    let api = api.with_token(token["token"].as_str().unwrap());
     let send = async |path: &str, count: i64, bytes: usize| {
         let note = |id: i64| {
             Stmt::new("INSERT INTO notes(id, text) VALUES (?,?)")
@@ -124,46 +126,58 @@ async fn each_change_is_stored_once_while_computes_and_the_gateway_are_killed() 
 }
 
 #[tokio::test]
-async fn a_replaced_parent_is_stored_once_the_copy_has_said_whose_its_children_are() {
+async fn a_replaced_parent_that_has_children_stores_nothing() {
     let (_cluster, api, shop) = open_shop().await;
     shop.run(&format!(
-        "{PRICES}; CREATE TABLE offers (id TEXT PRIMARY KEY, price REFERENCES prices ON DELETE CASCADE);
-        CREATE TABLE labels (price INTEGER PRIMARY KEY REFERENCES prices ON DELETE CASCADE, text);
-        INSERT INTO offers VALUES ('a', 1); INSERT INTO labels VALUES (1, 'b')"
+        "{PRICES}; CREATE TABLE offers (id TEXT PRIMARY KEY, price REFERENCES prices ON DELETE CASCADE)"
     ))
     .await;
     for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
         replica.does(&[&format!("INSERT OR REPLACE INTO prices VALUES (1, {n})")]).await;
         // Another client's child is in doubt too.
         shop.run(&format!("INSERT INTO offers VALUES ({n}, 1)")).await;
-        for (advice, cure) in [
-            ("UPDATE", &["UPDATE offers SET price = 1"][..]),
-            ("pull first", &["pull", "UPDATE offers SET price = 1"]),
-            ("REPLACE INTO", &["REPLACE INTO labels VALUES (1, 'b')"]),
-        ] {
-            replica.fails("push", advice).await;
-            replica.does(cure).await;
-        }
-        replica.does(&["push"]).await;
-        assert_eq!(
-            shop.rows("SELECT n, count(*), text FROM prices, offers, labels").await,
-            json!([[n, n + 1, "b"]])
-        );
+        replica.fails("push", "Save a parent by UPDATE").await;
+        replica.does(&["pull", "UPDATE offers SET price = 1"]).await;
+        replica.fails("push", "has children").await;
+        assert_eq!(shop.rows("SELECT n, count(*) FROM prices, offers").await, json!([[100, n]]));
+    }
+}
+
+async fn open_teams_shop() -> (Cluster, Api, Database) {
+    let cluster = start(&[]).await;
+    let admin = cluster.api();
+    let api = admin.with_token(admin.post("teams", json!({"name": "red"})).await["token"].as_str().unwrap());
+    let shop = api.create("shop").await;
+    shop.run(SCHEMA).await;
+    (cluster, api, shop)
+}
+
+#[tokio::test]
+async fn a_teams_token_and_the_admins_pull_and_push_nothing() {
+    for (_cluster, api, shop) in [open_teams_shop().await, open_shop().await] {
+        let mut replica = copy_with(&api, &api.token).await;
+        replica.does(&["sync", "INSERT INTO notes VALUES (1, 'mine')"]).await;
+        replica.fails("push", "tidewell db token").await;
+        assert_eq!(shop.value(COUNT).await, 0);
     }
 }
 
 #[tokio::test]
-async fn a_teams_token_pulls_and_pushes_nothing() {
-    let cluster = start(&[]).await;
-    let admin = cluster.api();
-    let api =
-        Api::new(&admin.url, admin.post("teams", json!({"name": "red"})).await["token"].as_str().unwrap());
-    let shop = api.create("shop").await;
-    shop.run(SCHEMA).await;
-    let mut replica = copy_with(&api, &api.token).await;
-    replica.does(&["sync", "INSERT INTO notes VALUES (1, 'mine')"]).await;
-    replica.fails("push", "tidewell db token").await;
-    assert_eq!(shop.value(COUNT).await, 0);
+async fn an_upsert_that_a_pull_has_replayed_erases_no_new_column() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run(PRICES).await;
+    for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
+        replica
+            .does(&[&format!("INSERT INTO prices (id, n) VALUES (1, {n}) ON CONFLICT DO UPDATE SET n = {n}")])
+            .await;
+        shop.run(&format!("ALTER TABLE prices ADD c{n} DEFAULT 5; UPDATE prices SET c{n} = 7")).await;
+        replica.does(&["pull"]).await;
+        replica.fails("push", &format!("puts c{n} back to its default")).await;
+        assert_eq!(shop.value(&format!("SELECT c{n} FROM prices")).await, 7);
+        shop.run(&format!("UPDATE prices SET c{n} = 5")).await;
+        replica.does(&["push"]).await;
+        assert_eq!(shop.value("SELECT n FROM prices").await, n);
+    }
 }
 
 #[tokio::test]
@@ -191,6 +205,16 @@ async fn a_writer_pushes_and_starts_afresh_after_a_migration_that_moves_columns(
     }
     reader.does(&["pull"]).await;
     reader.answers("SELECT * FROM users", &json!([[1, "555", "e", null]])).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_last_column_has_given_way_to_a_like_one() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run("CREATE TABLE users (id PRIMARY KEY, fax TEXT)").await;
+    let mut replica = Replica::of_python(&api, "turso").await;
+    replica.does(&["INSERT INTO users VALUES (1, '555')"]).await;
+    shop.run("ALTER TABLE users DROP fax; ALTER TABLE users ADD motto TEXT").await;
+    replica.fails("pull", "moved the columns of users").await;
 }
 
 #[tokio::test]

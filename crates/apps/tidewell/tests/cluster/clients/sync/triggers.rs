@@ -1,5 +1,7 @@
 //! Copies of Turso's sync get triggers that write nothing, and the server fires the real ones.
 
+use tidewell_wire::version::Version;
+
 use super::*;
 
 const LOG: &str = "SELECT what FROM log ORDER BY what";
@@ -13,10 +15,10 @@ async fn add_log(shop: &Database) {
 }
 
 /// Runs 40 programs from that seed on, and gives how many were stored whole.
-async fn run_random_programs(first: u32) -> u32 {
+async fn run_random_programs(generator: &str, first: u32) -> u32 {
     let (_cluster, api, _) = open_shop().await;
     let Replica { line, folder, .. } = Replica::of_python(&api, "turso").await;
-    let line = line.replace("replica.py turso", &format!("random_pushes.py {first} {}", first + 40));
+    let line = line.replace("replica.py turso", &format!("{generator} {first} {}", first + 40));
     let mut application = Application::on_existing(&api, "shop", "http", folder.path(), &line).await;
     let mut stored = 0;
     for _ in 0..40 {
@@ -29,14 +31,20 @@ async fn run_random_programs(first: u32) -> u32 {
 
 #[tokio::test]
 async fn random_programs_leave_stock_sqlites_rows_or_nothing() {
-    let stored = run_random_programs(0).await;
+    let stored = run_random_programs("random_pushes.py", 0).await;
     assert!(stored >= 20, "only {stored} programs were stored");
 }
 
 #[tokio::test]
 async fn so_do_random_programs_that_replace_rows() {
-    let stored = run_random_programs(1000).await;
+    let stored = run_random_programs("random_pushes.py", 1000).await;
     assert!(stored >= 5, "only {stored} programs were stored");
+}
+
+#[tokio::test]
+async fn and_those_of_two_copies_beside_guards_changes_of_keys_and_migrations() {
+    let stored = run_random_programs("guarded_pushes.py", 0).await;
+    assert!(stored >= 10, "only {stored} programs were stored");
 }
 
 #[tokio::test]
@@ -112,11 +120,12 @@ async fn only_an_older_copy_that_may_rely_on_its_triggers_starts_afresh() {
     both[0].does(&["INSERT INTO notes VALUES (1, 'mine')"]).await;
     both[0].answers(LOG, &json!([[1]])).await;
     for node in Vec::from_iter(roles.iter().flat_map(|role| cluster.names(role))) {
-        cluster.restart_with(&node, &["--newest-version=9"]).await;
+        cluster.restart_with(&node, &[&format!("--newest-version={}", Version::NEWEST)]).await;
         api.wait_until_healthy().await;
     }
     let finalize = async || api.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
-    eventually("the upgrade is final", async || finalize().await["cluster_version"] == 9).await;
+    eventually("the upgrade is final", async || finalize().await["cluster_version"] == Version::NEWEST.0)
+        .await;
     eventually("the gateway knows that", async || both[1].ask("pull").await.is_string()).await;
     both[1].fails("pull", "fire only on the server").await;
     both[0].fails("push", "belongs to the server").await;
