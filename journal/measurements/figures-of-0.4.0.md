@@ -24,7 +24,7 @@ load writers --databases 1000 --clients 1000 --seconds 3 --warm-up 1
 | 937884c9, 13 | 295/501/556 | 334/525/599 | 340/539/585 | 596/753 | 1.32/2.71 | 2.16/12.8/22.1 | 4.28/5.25 | 6.81; 0.67; 3.71 | 8.35, 2.24 |
 | 8ce75ed0, 13 | 291/496/657 | 331/522/659 | 347/540/679 | 570/875 | 1.85/4.42 | 4.17/12.8/20.0 | 4.00/4.76 | 2.98; -1.60; 2.45 | 8.27, 2.22 |
 
-A wake's CPU is the storm's, less the rate just before it. The catalog's is negative at 8ce75ed0, so it had more to do just after the evictions than in the storm. That work wasn't identified, and it may lower the page servers' figure too.
+A wake's CPU is the storm's, less the rate just before it. The catalog's is negative at 8ce75ed0, so it had more to do just after the evictions than in the storm. **So the fall from about 7 to 2.7 ms is false.** An independent tester later found that work: the looks at footholds, whose backlog was subtracted as the baseline. Counting all CPU in the storms of `load capacity`, a wake took 8.34 ms against 937884c9's 6.86, and with those looks put off 7.16 against 9.09. Each is one pair on a busy machine.
 
 | PostgreSQL in brackets | sync | one client | 256 clients' updates a second | 16 clients' orders | `writers`: commits a second | for each core-second; with the suspend | µs a commit: all; compute |
 | --- | --- | --- | --- | --- | --- | --- | --- |
