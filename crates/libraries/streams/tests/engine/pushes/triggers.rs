@@ -346,6 +346,7 @@ async fn a_last_column_goes_back_to_its_default_unless_it_may_be_new() {
     db.push((3, 9), &clear).await.unwrap();
     db.stream().ok("ALTER TABLE sales ADD owner TEXT DEFAULT \"nobody\"").await;
     db.stream().ok("UPDATE sales SET owner = 'ann'").await;
+    clear[1].args[1] = 8.into();
     assert!(db.push((4, 9), &clear).await.unwrap_err().contains("puts owner back"));
     assert_eq!(db.all("sales").await, "1|7|Null|ann");
 }
