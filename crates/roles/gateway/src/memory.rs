@@ -70,7 +70,8 @@ impl Memory {
 
     /// A pool of bytes for caches, which only save time. It is so many tenths of the part for work.
     pub fn pool_for_caches(&self, tenths: usize) -> Shares {
-        self.pool(self.bytes_of(Part::Work) / 10 * tenths, 1)
+        let bytes = self.bytes_of(Part::Work) / 10 * tenths;
+        self.work.part(bytes, bytes / 2, 1)
     }
 
     /// A pool of bytes for things of any size. It leaves a team enough for the turns in which it works on them.

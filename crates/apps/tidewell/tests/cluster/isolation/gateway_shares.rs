@@ -13,7 +13,6 @@ use crate::start;
 
 const MIB: usize = 1 << 20;
 const TEXT: u8 = 0x81;
-const CLOSE: u8 = 0x88;
 const PING: u8 = 0x89;
 const PONG: u8 = 0x8a;
 
@@ -46,6 +45,10 @@ impl Socket {
 
     async fn exchange(&mut self, message: Value) -> Value {
         self.0.write_all(&frame(TEXT, message.to_string().as_bytes())).await.unwrap();
+        self.receive().await
+    }
+
+    async fn receive(&mut self) -> Value {
         loop {
             let first = self.0.read_u8().await.unwrap();
             let length = match self.0.read_u8().await.unwrap() {
@@ -241,18 +244,18 @@ async fn idle_streams_take_no_more_than_their_teams_share() {
         |id| json!({"type": "request", "request_id": 1, "request": {"type": "open_stream", "stream_id": id}});
     let opens = Vec::from_iter((0..1024).flat_map(|id| frame(TEXT, open(id).to_string().as_bytes())));
     let (before, mut sockets) = (peak_mib(&cluster, "gateway-1"), Vec::new());
-    'filling: loop {
-        let mut socket = Socket::greeted(&red).await;
+    let refusal = loop {
+        let (mut socket, mut last) = (Socket::greeted(&red).await, Value::Null);
         socket.0.write_all(&opens).await.unwrap();
         for _ in 0..1024 {
-            let [first, length] = socket.0.read_u16().await.unwrap().to_be_bytes();
-            if first == CLOSE {
-                break 'filling;
-            }
-            socket.0.read_exact(&mut vec![0; length.into()]).await.unwrap();
+            last = socket.receive().await;
         }
         sockets.push(socket);
-    }
+        if last["type"] != "response_ok" {
+            break last;
+        }
+    };
+    assert_eq!(refusal["error"]["code"], "OVERLOADED");
     let grown = peak_mib(&cluster, "gateway-1") - before;
     assert!(sockets.len() >= 10 && grown < 300, "{} sockets took {grown} MiB", sockets.len());
 }

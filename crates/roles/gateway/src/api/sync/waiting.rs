@@ -28,6 +28,9 @@ use crate::sharing::{Shared, Sharing};
 /// After it has told of a commit, a watch rests this long for each poll that it told. So a busy database's copies take
 /// a fixed share of the gateway, and get more commits in each answer as they grow in number.
 const REST_A_POLL: Duration = Duration::from_micros(500);
+/// Between two looks for new polls it rests this long for each that waits, so that a crowd's new polls share their looks.
+const GATHERING_A_POLL: Duration = Duration::from_micros(50);
+const GATHERING_MAX: Duration = Duration::from_millis(200);
 /// The answers are also spread out, by this much for each page, and the watch rests until the last has begun.
 const TIME_A_PAGE: Duration = Duration::from_micros(20);
 const TIME_AN_ANSWER_MAX: Duration = Duration::from_millis(40);
@@ -146,6 +149,7 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
             Ok(Look { halt: gateway.halt(&tip.row).await?, tip: tip.into() })
         };
         let look = Box::pin(look).await;
+        let looked = Instant::now();
         let others = watch.seen.receiver_count().saturating_sub(1) as u32;
         watch.seen.send_replace(Some((number, look.clone())));
         if !matches!(look, Ok(Look { halt: None, .. })) {
@@ -166,7 +170,10 @@ async fn keep(gateway: Arc<Gateway>, mut watch: Arc<Shared<DatabaseId, Watch>>, 
             tokio::select! {
                 biased;
                 () = &mut word => {}
-                () = watch.look_wanted.notified() => {}
+                () = async {
+                    watch.look_wanted.notified().await;
+                    reach(Some(looked + GATHERING_MAX.min(GATHERING_A_POLL * others))).await;
+                } => {}
             }
         }
         drop(watch.await_front().await);

@@ -25,7 +25,7 @@ use crate::failure::Failure;
 use crate::routing::Meant;
 
 const STREAMS_MAX: usize = 1024;
-/// The streams past that, whose ids stay taken until the client closes them.
+/// The streams past that or without room, whose ids stay taken until the client closes them.
 const REFUSED_STREAMS_MAX: usize = 16 * STREAMS_MAX;
 /// So many of a stream's requests are always read, or a `COMMIT` could lie unread behind those that wait for it.
 const STREAM_REQUESTS: usize = 4;
@@ -247,11 +247,14 @@ impl Connection {
                 if self.refused_streams.len() >= REFUSED_STREAMS_MAX {
                     return Err(Closing::violation(too_many_streams().message));
                 }
-                if self.streams.len() >= STREAMS_MAX {
-                    self.refused_streams.insert(stream_id);
-                    return Ok(Sorted::Answered(Err(too_many_streams())));
-                }
-                let jobs = Stream::start(self.socket.clone(), payer).map_err(Closing::busy)?;
+                let has_place = (self.streams.len() < STREAMS_MAX).then_some(()).ok_or_else(too_many_streams);
+                let jobs = match has_place.and_then(|()| Ok(Stream::start(self.socket.clone(), payer)?)) {
+                    Ok(jobs) => jobs,
+                    Err(refusal) => {
+                        self.refused_streams.insert(stream_id);
+                        return Ok(Sorted::Answered(Err(refusal)));
+                    }
+                };
                 self.streams.insert(stream_id, Queue { jobs, turns: Semaphore::new(STREAM_REQUESTS).into() });
                 self.new_stream = Some(stream_id);
                 self.socket.is_ahead.store(false, Relaxed);
@@ -321,5 +324,9 @@ impl Connection {
 }
 
 fn too_many_streams() -> Error {
-    Failure::overloaded(format_args!("a socket has at most {STREAMS_MAX} streams"), 1000).into()
+    Failure::overloaded(
+        format_args!("a socket has at most {STREAMS_MAX} streams, and fewer if its team is short of memory"),
+        1000,
+    )
+    .into()
 }

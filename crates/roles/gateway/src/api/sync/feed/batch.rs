@@ -15,7 +15,7 @@ use tidewell_shares::{Permit, Shares};
 use tidewell_wire::compute::OUTSIDE_HISTORY;
 use tidewell_wire::row::{History, Row};
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::leftovers::Leftovers;
@@ -39,6 +39,7 @@ const HELD_BYTES_MAX: usize = 512 << 20;
 /// A sleeping database's records are expanded an epoch at a time, so a cache that can't hold those reads them for each page.
 const CACHED_BYTES_A_STORED_BYTE: usize = 32;
 const CACHE_BYTES_MAX: usize = 256 << 20;
+const CACHE_WAIT_A_COMMIT: Duration = Duration::from_micros(500);
 /// For a consumer that has more to read.
 const CACHE_LINGERS: Duration = Duration::from_secs(2);
 /// A page server works on several calls at once.
@@ -70,7 +71,7 @@ pub struct Batch {
 
 /// An eviction ends the use of what was cached before it.
 type CacheKey = (DatabaseId, Option<Timestamp>);
-type Cache = std::sync::OnceLock<(Store, Permit)>;
+type Cache = OnceCell<(Store, Permit)>;
 type Key = (DatabaseId, History, Position, Asked);
 
 pub struct Feeds {
@@ -146,21 +147,34 @@ impl Copier {
         let Feeds { held_bytes, row_bytes, large_bytes, .. } = &self.copies.feeds;
         let pools = [if asked.is_for_shapes { row_bytes } else { held_bytes }, large_bytes];
         let lacking = AtomicUsize::new(0);
+        // A sleeping database's newest state has no records to expand.
+        let mut cache =
+            match asked.from.as_ref().map_or(0, |from| to.0.saturating_sub(from.oldest_needed().0)) {
+                0 => None,
+                commits => self.cache_for_changes(row, commits).await,
+            };
         let (content, place) = loop {
             let room = Room::take(self, pools, row, USUAL_BYTES_MAX + lacking.swap(0, Relaxed)).await?;
-            match self.read_within(room, &lacking, row, to, asked).await {
-                Err(_) if lacking.load(Relaxed) > 0 => {}
+            let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
+            match self.read_within((room, &lacking), store, row, to, asked).await {
+                Err(_) if lacking.load(Relaxed) > 0 => cache = None,
                 read => break read?,
             }
         };
+        if let Some(cache) = cache.filter(|_| !place.is_at(to)) {
+            tokio::spawn(async move {
+                sleep(CACHE_LINGERS).await;
+                drop(cache);
+            });
+        }
         Ok(Batch { content, place, row: self.reread(row).await?.into() })
     }
 
     /// If it fails for want of room, `lacking` has how much it needs beyond the usual.
     async fn read_within(
         &self,
-        room: Room,
-        lacking: &AtomicUsize,
+        (room, lacking): (Room, &AtomicUsize),
+        store: Option<&Store>,
         row: &Row,
         to: Position,
         asked: &Asked,
@@ -169,9 +183,6 @@ impl Copier {
         let _turn = self.turn(reads.of(row.tenant()), "reads of changed rows").await?;
         let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
         let snapshot = Place::snapshot(from.as_ref(), to);
-        // A sleeping database's newest state has no records to expand.
-        let cache = if snapshot == Some(to) { None } else { self.cache_for_changes(row) };
-        let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
         let past = Past {
             gateway: self,
             row,
@@ -198,12 +209,6 @@ impl Copier {
         };
         if !place.is_at(to) {
             leftovers.keep(row, &place, left);
-        }
-        if let Some(cache) = cache.clone().filter(|_| !place.is_at(to)) {
-            tokio::spawn(async move {
-                sleep(CACHE_LINGERS).await;
-                drop(cache);
-            });
         }
         Ok((content, place))
     }
@@ -235,21 +240,21 @@ impl Copier {
         Ok([place, self.turn(costly_filters.of(row.tenant()), "costly filters").await?])
     }
 
-    /// Absent if the database has a page server, or is small. It only saves time, so it takes what room is free.
-    fn cache_for_changes(&self, row: &Row) -> Option<Arc<Shared<CacheKey, Cache>>> {
+    /// Absent if the database has a page server, or is small. It only saves time, so a read waits for one only as long as its
+    /// backlog is worth, and then goes without.
+    async fn cache_for_changes(&self, row: &Row, commits: u64) -> Option<Arc<Shared<CacheKey, Cache>>> {
         let stored_bytes = row.head.as_ref().filter(|_| row.page_server.is_none())?.stored_bytes as usize;
         let Feeds { caches, cache_bytes, .. } = &self.copies.feeds;
-        let (cache, _) = caches.join((row.id, row.extras.evicted_at), Cache::new);
-        if cache.get().is_none() {
-            let (share, wanted) =
-                (cache_bytes.of(row.tenant()), stored_bytes.saturating_mul(CACHED_BYTES_A_STORED_BYTE));
-            let sizes = std::iter::successors(Some(wanted.min(CACHE_BYTES_MAX)), |bytes| Some(bytes / 2));
-            let room = sizes
-                .take_while(|bytes| *bytes > PULL_CACHE_BYTES)
-                .find_map(|bytes| share.try_take(bytes).ok())?;
-            let store = self.transfers.store_with_cache_of(room.amount() as u64).for_tenant(row.tenant());
-            cache.get_or_init(|| (store, room));
-        }
+        let bytes = stored_bytes.saturating_mul(CACHED_BYTES_A_STORED_BYTE);
+        let bytes = Some(bytes.min(CACHE_BYTES_MAX).min(cache_bytes.team_max()))
+            .filter(|it| *it > PULL_CACHE_BYTES)?;
+        let (cache, _) = caches.join((row.id, row.extras.evicted_at), OnceCell::new);
+        let make = || async {
+            let room = cache_bytes.of(row.tenant()).take(bytes).await;
+            (self.transfers.store_with_cache_of(bytes as u64).for_tenant(row.tenant()), room)
+        };
+        let patience = CACHE_WAIT_A_COMMIT.mul_f64(commits as f64).min(self.hold_time() / 4);
+        timeout(patience, cache.get_or_init(make)).await.ok()?;
         Some(cache)
     }
 }
