@@ -13,7 +13,7 @@ A hold that is as long as the node has been sure would mend a wrong clock at boo
 
 **Cost.** A true correction of over a minute takes 10 minutes, unless the members are restarted together. A look-up by time reads its head twice.
 
-**Left.** Members that restart together during a step have nothing to compare with. Once the false date has passed, nothing shows that those commits were misdated.
+**Left.** Members that restart together during a step have nothing to compare with, though [the store now keeps them from erasing](../clocks/bug-members-that-restart-fast-empty-the-trash.md). Once the false date has passed, nothing shows that those commits were misdated.
 
 **Tests.** `a_jump_of_the_catalogs_clock_dates_no_commit_and_empties_no_trash` and `a_time_is_refused_while_the_commit_after_it_is_dated_in_the_future`, which both fail on 7bae59b3.
 `a_step_back_of_the_clusters_clock_holds_up_no_write_after_a_take_over` now restarts the members after its step, so that the cluster's time still goes back.

@@ -29,3 +29,9 @@ A call on a node has no such fix. `go-on` and `retire` are how a stalled catalog
 On real processes, with the store refusing writes and then the catalog's disks and one zone's log disks wiped, a rebuild kept the entries of a suspend, a warm-up, a new token and a drain. In a debug build on a busy machine, a suspend of an idle database took 10 to 18 ms.
 
 **A creation's entry is lost (open).** While the backup is stalled, a creation succeeds once log nodes have its row. That note lacks the audit entry, so the rebuilt catalog has the database and no record of who made it. A second note would close the gap, but a long outage's creations would then use up the room of new tokens, and fail when it is gone. The entry should go into the creation's own note, which is a change of format. `so_does_that_of_a_creation` is expected to fail.
+
+## Calls on nodes, and refused calls
+
+A gateway now goes on trying to record a call on a node for an hour after its answer, so the entry is noted as soon as the log nodes are back. The scene is `that_of_a_drain_is_noted_once_the_log_nodes_are_back`. A refused call's entry [reaches the backup within 30 s](../rebuilds/bug-rebuild-forgets-usage-of-any-age.md).
+
+What is left needs the store and the notes both to be unable to take the entry until the catalog's disks are lost. Only refusing the call would close that.

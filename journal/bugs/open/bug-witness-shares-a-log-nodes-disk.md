@@ -16,3 +16,7 @@ A receipt's disk can also be lost with both log disks. No disk then knows of the
 **Cost.** A late commit's receipt may cross the network where it used to stay on its machine. If both stand-ins fall silent with the late member, the answer waits until they are known to be dead.
 
 **Tests.** The scenes in `witnesses`. The one with three lost disks is expected to fail.
+
+## A warning, later
+
+An independent tester showed the loss on three machines, where nothing had warned of it. `nodes list` and the console now do, whenever some segment could have fewer than two computes' or page servers' machines outside it. The test is `the_list_warns_while_receipts_may_share_the_log_nodes_machines`.

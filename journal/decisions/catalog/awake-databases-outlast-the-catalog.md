@@ -89,3 +89,15 @@ A second reader found [no stale read, and no revoked token that outlived its bou
 A single heavy guest could take all that the stuck databases may have. Every other guest's ingest then stopped too, so their reads of
 new pages hung until the catalog was back. Large holders now stop at five eighths of `--ingest-mb`, and the next eighth is for those that hold under 1/256 of it.
 The heavy guest's own reads still wait, and so do those of a guest that has grown past that size.
+
+## A heavy writer's reads, considered again
+
+Its reads of new pages still wait once its records fill their share of `--ingest-mb`. Three ways out were read against the code, and none was built.
+
+| option | obstacle |
+| --- | --- |
+| spill records to the page server's disk | a timeline frees memory only by a checkpoint, and serves every later page from memory. It would need a third place for pages, with its own index |
+| upload a checkpoint, and use it before the catalog has recorded it | a server that has been replaced, and doesn't know it, would read packs that its successor deletes as strays. A guest would have to write to the store |
+| refuse the writer's commits once the share is full | the reads would go on, but commits that succeed today would fail |
+
+The first is the one to build. The scene `a_heavy_writer_reads_its_new_pages_without_the_catalog` is expected to fail.

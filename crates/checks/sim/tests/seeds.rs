@@ -71,6 +71,14 @@ fn going_on_after_power_cuts_keeps_the_promises() {
 }
 
 #[test]
+fn awake_databases_outlast_hung_catalog_disks_and_restarts_in_an_outage() {
+    for episode in ["hung-catalog-disks", "restarts-in-outages"] {
+        let output = simulate(&["--seeds=2", "--jobs=2", "--rate=4", "--episodes", episode]);
+        assert!(output.starts_with("2 seeds kept every promise"));
+    }
+}
+
+#[test]
 fn lost_zones_keep_the_promises() {
     let output = simulate(&["--seeds=8", "--jobs=4", "--episodes=zones"]);
     assert!(output.starts_with("8 seeds kept every promise"));

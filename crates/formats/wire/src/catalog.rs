@@ -113,7 +113,12 @@ pub struct LeavePageServer {
     pub generation: Generation,
 }
 
+/// Answered once a command has just committed, which a read doesn't show.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowCommit;
+
 crate::calls! {
+    0x01bf: ShowCommit => Answer<()>, from [Compute];
     0x0128: LeavePageServer => Answer<Option<Row>>, from [Compute, Page];
     0x0160: PlaceBranch => Answer<Option<NodeName>>, from [Gateway];
     0x010e: ReadBorrowed => Answer<Borrowed>, from [Page];

@@ -65,6 +65,7 @@ pub struct AwaitChanges {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct News {
+    /// The [number](crate::rebuild::RebuildReport::number) of the catalog's latest rebuild.
     pub era: u64,
     /// Absent if the bulletin doesn't reach back to the mark. The rows' own numbers must then tell.
     pub changed: Option<Vec<Changed>>,

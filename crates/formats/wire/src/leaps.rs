@@ -25,6 +25,13 @@ pub fn next_lineage(highest: u64, now: Timestamp, drawn: u16) -> u64 {
     if by_clock >= least { by_clock } else { least + u64::from(drawn) }
 }
 
+/// The number by which a rebuild is known outside the cluster, given its predecessor's. The clock puts recoveries that know
+/// nothing of each other in order, and a `drawn` number tells them apart. It is exact in JSON.
+pub fn next_rebuild_number(last: u64, now: Timestamp, drawn: u32) -> u64 {
+    const DRAWS: u64 = 1_000_000;
+    (u64::from(rebuild_clock(now)) * DRAWS).max(last + 1) + u64::from(drawn) % DRAWS
+}
+
 /// A rebuild starts a lineage's terms up to this far in, at random. That tells its [history](Row::history) from that of
 /// another recovery whose clock read the same.
 pub const SALT_MAX: u32 = 1 << 22;

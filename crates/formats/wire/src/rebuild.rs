@@ -13,7 +13,7 @@ use crate::row::Row;
 
 pub use crate::leaps::{
     FIRST_TIMED_EPOCH, LEAP, SALT_MAX, SERIALS_IN_AN_EPOCH, first_token_epoch, is_suspension, lineage,
-    next_first_epoch, next_lineage, revocable, timed_epoch,
+    next_first_epoch, next_lineage, next_rebuild_number, revocable, timed_epoch,
 };
 
 /// A rebuild whose epochs follow the clock. A token with one of them names it, since a later recovery that knows nothing
@@ -129,6 +129,11 @@ pub struct EndEra(pub tidewell_core::Incarnation);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadEra;
 
+/// The [number](RebuildReport::number) of the latest rebuild, or 0. It is for what outlasts the catalog's and the log's disks,
+/// since recoveries from copies of one bucket can have the same era.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRebuildNumber;
+
 /// Answered once the store has the backup of every change so far and the log nodes have their notes of it, or with
 /// `BackupStalled` or `NotesStalled` after some seconds.
 ///
@@ -159,8 +164,8 @@ pub struct ReadRebuild;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RebuildReport {
-    /// The one that it began.
-    pub era: u64,
+    /// No other recovery has [it](next_rebuild_number). Releases before 0.5.0 gave the era, which another may share.
+    pub number: u64,
     pub at: Timestamp,
     /// What has become of earlier tokens. It is absent until an operator decides, and is never changed after that.
     pub tokens: Option<OldTokens>,
@@ -182,7 +187,7 @@ pub struct Hold {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
     /// That of the report.
-    pub era: u64,
+    pub number: u64,
     pub tokens: Option<OldTokens>,
     pub allows_deletion: bool,
 }
@@ -196,6 +201,7 @@ pub enum OldTokens {
 crate::calls! {
     0x01b9: ReadRebuild => Answer<Option<(RebuildReport, Hold)>>, from [Gateway];
     0x01bd: ReadRecoveries => Answer<Vec<Recovery>>, from [Gateway];
+    0x01be: ReadRebuildNumber => Answer<u64>, from [Page];
     0x01b8: ReadBackup => Answer<BackupReach>, from [Gateway, Compute, Log];
     0x0121: AwaitBackup => Answer<bool>, from [Gateway, Log, Page];
     0x012f: ReadEra => Answer<u64>, from any;

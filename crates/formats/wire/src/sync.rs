@@ -65,7 +65,7 @@ pub struct AwaitRow {
     pub version: u64,
 }
 
-/// Asks for the catalog's era, and the highest `change` of any row.
+/// Asks for the number of the catalog's latest rebuild, and the highest `change` of any row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLastChange;
 

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::name::Title;
-use crate::{Node, computes, joined, version};
+use crate::{Node, joined, remembered, version};
 
 /// So that a flood of misses or of news can't become a flood of heartbeats.
 const GAP_MIN: Duration = Duration::from_millis(25);
@@ -46,10 +46,8 @@ async fn run(node: Arc<Node>) {
     }
     let recorder = node.clone();
     tokio::spawn(async move { joined::remember(&recorder).await });
-    if node.info.role == Role::Gateway {
-        let recorder = node.clone();
-        tokio::spawn(async move { computes::remember(&recorder).await });
-    }
+    let recorder = node.clone();
+    tokio::spawn(async move { remembered::keep(&recorder).await });
     let heard_version = watch::Sender::new(None);
     tokio::spawn(version::remember(node.clone(), heard_version.subscribe()));
     node.is_disk_judged.subscribe().wait_for(|is_judged| *is_judged).await.ok();
@@ -154,7 +152,7 @@ async fn attend(node: Arc<Node>, network: Network, member: String, mut stall: wa
 }
 
 impl Node {
-    /// Whether heartbeats have gone unanswered for longer than an election takes.
+    /// Whether heartbeats have gone unanswered for longer than an election takes. A leader that can't commit answers none.
     pub fn is_catalog_silent(&self) -> bool {
         self.unanswered_since.lock().is_some_and(|since| since.elapsed() > SILENT_AFTER)
     }

@@ -11,16 +11,16 @@ use std::sync::atomic::Ordering::Acquire;
 use rustc_hash::FxHashMap;
 use tidewell_core::NodeName;
 use tidewell_net::Link;
-use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState, Role};
+use tidewell_wire::fleet::{Fleet, FleetUpdate, NodeState};
 use tidewell_wire::links::{BadLinks, Condition, Far};
 
-use crate::{Node, computes};
+use crate::{Node, remembered};
 
 /// Not to be kept across a wait.
 #[derive(Default)]
 pub struct View {
     stamp: u64,
-    /// A gateway that has yet to hear from the catalog has the computes that it remembers.
+    /// A node that has yet to hear from the catalog has the peers that it [remembers](remembered).
     pub fleet: Arc<Fleet>,
     bad_links: BadLinks,
     links: RefCell<FxHashMap<NodeName, Link>>,
@@ -101,8 +101,8 @@ impl Node {
             if view.stamp != stamp {
                 let bad_links = self.links.bad.lock().clone();
                 let mut fleet = self.fleet();
-                if fleet.nodes.is_empty() && self.info.role == Role::Gateway {
-                    fleet = computes::remembered(self).into();
+                if fleet.nodes.is_empty() {
+                    fleet = remembered::fleet(self).into();
                 }
                 *view = Rc::new(View { stamp, fleet, bad_links, links: RefCell::default() });
             }

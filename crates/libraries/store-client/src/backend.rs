@@ -40,6 +40,8 @@ pub(crate) enum Fault {
     VersionsStay(String),
     #[error("it was not sent, since nothing is deleted while the catalog is away")]
     Withheld,
+    #[error("the store is not yet known to be the cluster's")]
+    Unproven,
     /// The store or the way to it is out of order.
     #[error("{0}")]
     Failed(String),
@@ -72,6 +74,7 @@ impl From<&Fault> for Error {
             Fault::Throttled => Self::Throttled,
             Fault::Silent
             | Fault::Withheld
+            | Fault::Unproven
             | Fault::Refused(_)
             | Fault::VersionsStay(_)
             | Fault::Failed(_) => Self::Unavailable,
@@ -131,6 +134,11 @@ impl Payload {
 /// An attempt fails once it has made no progress for `patience`.
 #[async_trait]
 pub(crate) trait Backend: Send + Sync {
+    /// By its latest answer.
+    fn clock(&self) -> Option<crate::clock::Reading> {
+        Some(crate::clock::Reading::of(None))
+    }
+
     /// Returns as soon as the answer begins.
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>>;
     async fn length(&self, key: &str, patience: Duration) -> Attempt<u64>;

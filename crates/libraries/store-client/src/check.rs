@@ -28,7 +28,7 @@ fn named<T>(call: &'static str, outcome: Attempt<T>) -> Checked<T> {
             cause,
             Fault::Refused(_) | Fault::VersionsStay(_) | Fault::Missing | Fault::CutShort | Fault::Archived,
         ) => CheckError::Lacks { call, cause },
-        (cause, Fault::Throttled | Fault::Silent | Fault::Withheld | Fault::Failed(_)) => {
+        (cause, Fault::Throttled | Fault::Silent | Fault::Withheld | Fault::Unproven | Fault::Failed(_)) => {
             CheckError::Failed { call, cause }
         }
     })

@@ -106,7 +106,7 @@ impl Client {
         key: &str,
         attempt: impl Fn(Duration) -> F,
     ) -> Result<T> {
-        self.pace.retry(access, attempt).await.map_err(|fault| self.report(name, key, &fault))
+        self.pace.retry_and_hedge(access, attempt).await.map_err(|fault| self.report(name, key, &fault))
     }
 
     pub(crate) async fn read(
@@ -146,7 +146,9 @@ impl Client {
     /// Whether one request for `key`, which needn't exist, is answered in time.
     pub async fn probe(&self, key: &str, patience: Duration) -> bool {
         let attempt = tokio::time::timeout(patience, self.backend.length(key, patience)).await;
-        attempt.is_ok_and(|outcome| outcome.err().is_none_or(|fault| fault.is_in_reach()))
+        // A guard holds a read back only once the store has answered it.
+        let is_answer = |fault: Fault| fault.is_in_reach() || matches!(fault, Fault::Unproven);
+        attempt.is_ok_and(|outcome| outcome.err().is_none_or(is_answer))
     }
 
     /// Writes the pieces, end to end, as one object. [`Error::Missing`] means that there is no such bucket.
@@ -230,7 +232,7 @@ impl Client {
     pub(crate) async fn complete(&self, key: &str, upload: &str, parts: &[Part]) -> Attempt<()> {
         let complete = |patience| self.backend.complete_multipart(key, upload, parts, patience);
         let answer = self.pace.retry(Access::Write, complete).await;
-        match self.pace.retry(Access::Read, |patience| self.backend.length(key, patience)).await {
+        match self.pace.retry_and_hedge(Access::Read, |patience| self.backend.length(key, patience)).await {
             Ok(length) if length == parts.iter().map(|part| part.length).sum::<u64>() => Ok(()),
             Ok(_) | Err(Fault::Missing) => match answer {
                 // Nothing that the caller had stored is gone, and it can upload again.
@@ -260,7 +262,9 @@ impl Client {
     }
 
     pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
-        self.call(Access::Write, "CopyObject", from, |patience| self.backend.copy(from, to, patience)).await
+        // It may take minutes, so its silence shows nothing.
+        let copy = self.pace.retry(Access::Write, |patience| self.backend.copy(from, to, patience));
+        copy.await.map_err(|fault| self.report("CopyObject", from, &fault))
     }
 
     /// The keys under a prefix that ends at a `/`, in order.
@@ -313,7 +317,7 @@ impl Client {
     pub async fn delete(&self, keys: &[String]) -> Result<()> {
         for keys in keys.chunks(DELETE_KEYS_MAX) {
             let attempt = |patience| self.delete_once(keys, patience);
-            if let Err(fault) = self.pace.retry(Access::Write, attempt).await {
+            if let Err(fault) = self.pace.retry_and_hedge(Access::Write, attempt).await {
                 let error = self.report("DeleteObjects", &keys[0], &fault);
                 if !matches!(fault, Fault::VersionsStay(_)) {
                     return Err(error);

@@ -55,6 +55,6 @@ impl Guard {
 
     pub(crate) async fn pass(&self) -> Attempt<()> {
         let lifted = tokio::time::timeout(WAIT, self.until_lifted()).await;
-        lifted.map_err(|_| Fault::Failed("the store is not yet known to be the cluster's".into()))
+        lifted.or(Err(Fault::Unproven))
     }
 }

@@ -9,6 +9,7 @@
 mod backend;
 mod check;
 mod client;
+mod clock;
 mod error;
 mod fetched;
 mod guard;

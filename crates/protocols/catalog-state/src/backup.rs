@@ -29,12 +29,23 @@ pub fn is_news(op: &Op) -> bool {
     match op {
         // A rebuild must know which log disks to read, and which have left.
         Op::Node { info, .. } => info.role == Role::Log,
-        Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::Command(Command::Meter { .. }) => false,
-        Op::UsageMoved(_)
-        | Op::Admit(..)
-        | Op::Command(Command::CountSent { .. } | Command::CountUsed { .. }) => false,
+        Op::BackedUp(_) | Op::Saved(..) | Op::Stamp { .. } | Op::UsageMoved(_) | Op::Admit(..) => false,
+        Op::BlindEnds(ends) => !ends.is_empty(),
         // Making a token, or an export, changes no row.
         Op::Command(Command::RecordCall { entry, .. }) => matches!(entry.status, Some(200..300)),
-        _ => true,
+        _ => !is_minor_news(op),
     }
+}
+
+/// Whether an op is worth a backup only now and then: a report of usage, or the record of a call that hasn't succeeded.
+pub fn is_minor_news(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::Command(
+            Command::Meter { .. }
+                | Command::CountSent { .. }
+                | Command::CountUsed { .. }
+                | Command::RecordCall { .. }
+        )
+    )
 }

@@ -164,11 +164,14 @@ impl Entry {
     }
 
     /// When a pin or a halt lapses, it expires, or its time in the trash is up.
-    pub(crate) fn expires(&self) -> Option<Timestamp> {
+    pub fn deadlines(&self) -> impl Iterator<Item = Timestamp> {
         [self.pins_expire, self.trashed_until(), self.expiry(), self.row.extras.halted_until]
             .into_iter()
             .flatten()
-            .min()
+    }
+
+    pub(crate) fn expires(&self) -> Option<Timestamp> {
+        self.deadlines().min()
     }
 
     /// Besides those of its duties and its name.

@@ -60,6 +60,11 @@ pub fn report(table: &impl Table) -> Option<RebuildReport> {
     load(table, keys::REBUILD).map(|StoredReport(report)| report)
 }
 
+/// What names this catalog outside the cluster. The rebuilds of the first releases left no report.
+pub fn rebuild_number(table: &impl Table) -> u64 {
+    report(table).map_or_else(|| records::backup(table).map_or(0, |it| it.era), |it| it.number)
+}
+
 pub fn record_report(table: &mut impl TableMut, report: RebuildReport) {
     table.put(keys::REBUILD, &StoredReport(report).encode());
 }

@@ -35,7 +35,7 @@ async fn tend(member: &Member, queue: LongQueue) -> anyhow::Result<()> {
             break;
         }
     }
-    let kept_from = kept_from(Timestamp::now());
+    let kept_from = kept_from(member.time_to_erase_by().await?);
     if member.state.read(|table| queue.has_piece_before(table, kept_from))
         && !member.node.is_time_disputed().await
     {

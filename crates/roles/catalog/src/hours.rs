@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tidewell_catalog_state::Op;
 use tidewell_catalog_state::hours::{Move, plan, queued};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::Format;
 use tidewell_wire::hours::{folder, hours_in};
 use tidewell_wire::team::Scope;
 use tokio::time::sleep;
@@ -38,7 +38,8 @@ pub async fn keep(member: Arc<Member>) {
 
 async fn move_hours(member: &Member, scope: Scope) -> anyhow::Result<()> {
     let (store, folder) = (member.store.client(), folder(&scope));
-    let Move { piece, moved } = member.state.read(|table| plan(table, Timestamp::now(), scope));
+    let now = member.time_to_erase_by().await?;
+    let Move { piece, moved } = member.state.read(|table| plan(table, now, scope));
     if let Some(piece) = piece {
         store.put(&piece.key, vec![piece.encode().into()]).await?;
     }

@@ -31,6 +31,7 @@ mod service;
 mod store_watch;
 mod timings;
 mod upkeep;
+mod waivers;
 
 use std::sync::Arc;
 
@@ -73,6 +74,8 @@ pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     identity::refuse_if_copied(&gate).await;
     let caller = gate.clone();
     tokio::spawn(async move { raft::roll::keep(&caller).await });
+    let waiver = gate.clone();
+    tokio::spawn(async move { waiver.waivers.spend(&waiver.node, &waiver.store).await });
     let raft = gate.start_raft(identity::may_found(&gate, &options)).await?;
     let member = Member::start(&gate, raft, options, slot.attendants.clone())?;
     slot.fill(member.clone());

@@ -3,13 +3,14 @@
 use std::fmt;
 use std::sync::Arc;
 
+use anyhow::Context;
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
 use prometheus_client::metrics::MetricType;
+use tidewell_core::Timestamp;
 use tidewell_layer_reader::{Store, StoreOptions};
 use tidewell_node::Node;
 use tidewell_node::metrics::{Counter, Family, Gauge};
-use tidewell_wire::fleet::FleetVersion;
 use tokio::sync::Notify;
 
 use crate::attendants::Attendants;
@@ -144,15 +145,15 @@ impl Member {
         }))
     }
 
-    /// The option counts only for a catalog that starts from nothing. If it is left on, it must not let a later,
-    /// automatic rebuild give up on nodes that are merely late.
+    /// The option counts only for a catalog that starts from nothing, so it does nothing to one that rebuilds itself.
     pub fn takes_over_store(&self) -> bool {
         self.options.take_over_store && self.behind.era().is_none()
     }
 
-    /// Whether this process has seen the catalog serve.
-    pub fn has_served(&self) -> bool {
-        self.node.fleet().version != FleetVersion::default()
+    /// The latest time that both the cluster's clock and the store's have reached. Nothing is erased by a later one.
+    pub async fn time_to_erase_by(&self) -> anyhow::Result<Timestamp> {
+        let lag_ms = self.store.client().clock_lag_ms().await.context("the store hasn't told the time")?;
+        Ok(Timestamp(Timestamp::now().0.saturating_sub(lag_ms)))
     }
 
     /// Ends only if Raft has stopped, as it does when the disk fails.

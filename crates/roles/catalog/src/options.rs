@@ -1,7 +1,6 @@
 //! A member's command line.
 
 use tidewell_catalog_state::terms;
-use tidewell_core::NodeName;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -18,12 +17,13 @@ pub struct Options {
     #[arg(long)]
     pub rebuild: bool,
     /// Let a rebuild go ahead although no node has a disk of the cluster that wrote the store. That cluster must
-    /// never use this store again. Give this to every member
+    /// never use this store again. Its nodes are retired if none answers, and new log nodes do. Give this to every member
     #[arg(long)]
     pub take_over_store: bool,
-    /// Let a start or a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member
+    /// Let a start or a rebuild go ahead without these log nodes or page servers, and give up any commit that only they hold. Give this to every member.
+    /// Each name serves one recovery: for the next, write NAME@2
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    pub rebuild_without: Vec<NodeName>,
+    pub rebuild_without: Vec<String>,
     /// Go on without a log node or member that is silent for this long. That can lose commits if another node's disk has
     /// been restored from a copy. Give this to every member [default: wait for `tidewell nodes go-on`]
     // Off by default, because of that loss. Turn it on where no disk is ever restored from a copy, and no operator may be

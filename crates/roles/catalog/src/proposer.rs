@@ -34,6 +34,10 @@ const COMPANY_WAIT: Duration = Duration::from_millis(4);
 const LEISURE_OPS_MAX: usize = 32;
 /// Its sender then tries again, by when the op may have become urgent.
 const LEISURE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// An entry that takes longer may never commit, as when most members' disks hang.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// For so long, one entry's commit shows that the next can commit.
+const COMMIT_SHOWS_FOR: Duration = Duration::from_millis(100);
 
 /// Work that frees resources goes before work that takes more, or an overload would feed itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -167,7 +171,16 @@ impl Lanes {
     }
 }
 
+/// Members whose disks hang still confirm reads, so only the entries themselves show whether commands can commit.
+#[derive(Default)]
+struct Flight {
+    /// When each entry that is under way began.
+    began: [Option<Instant>; OPS_FOR_AN_ENTRY.len()],
+    committed_at: Option<Instant>,
+}
+
 pub struct Proposer {
+    flight: Mutex<Flight>,
     lanes: Mutex<Lanes>,
     crowd: Mutex<Crowd>,
     queued: Notify,
@@ -181,6 +194,7 @@ impl Proposer {
     pub fn start(raft: Raft, node: &Arc<Node>) -> Arc<Self> {
         let metrics = &node.metrics;
         let proposer = Arc::new(Self {
+            flight: Mutex::default(),
             lanes: Mutex::default(),
             crowd: Mutex::default(),
             queued: Notify::new(),
@@ -189,8 +203,8 @@ impl Proposer {
             refused: metrics.counter("catalog_commands_refused", "Commands refused for overload"),
             seconds: metrics.seconds("catalog_command_seconds", "From a command's arrival to its answer"),
         });
-        for ops_min in OPS_FOR_AN_ENTRY {
-            tokio::spawn(proposer.clone().propose_entries(raft.clone(), node.clone(), ops_min));
+        for seat in 0..OPS_FOR_AN_ENTRY.len() {
+            tokio::spawn(proposer.clone().propose_entries(raft.clone(), node.clone(), seat));
         }
         proposer
     }
@@ -233,6 +247,23 @@ impl Proposer {
         self.lanes.lock().len() > BATCH_OPS_MAX
     }
 
+    /// Whether an entry has waited long for its commit, and no other has committed meanwhile.
+    pub fn is_stalled(&self) -> bool {
+        let flight = self.flight.lock();
+        let oldest = flight.began.iter().flatten().min();
+        oldest.is_some_and(|&began| {
+            flight.committed_at.map_or(began, |at| at.max(began)).elapsed() > STALLED_AFTER
+        })
+    }
+
+    /// Returns once an entry has just committed. If none has, it proposes one that changes nothing.
+    pub async fn show_commit(self: &Arc<Self>) -> Answer<()> {
+        if self.flight.lock().committed_at.is_none_or(|at| at.elapsed() > COMMIT_SHOWS_FOR) {
+            self.propose(Op::BlindEnds(Vec::new())).await?;
+        }
+        Ok(())
+    }
+
     /// Refuses every op that is still queued.
     pub fn discard(&self) {
         *self.lanes.lock() = Lanes::default();
@@ -254,7 +285,8 @@ impl Proposer {
         answer
     }
 
-    async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>, ops_min: usize) {
+    async fn propose_entries(self: Arc<Self>, raft: Raft, node: Arc<Node>, seat: usize) {
+        let ops_min = OPS_FOR_AN_ENTRY[seat];
         loop {
             let gap = gap(&node, self.crowd.lock().last_entry_took);
             let turn = self.crowd.lock().turn(Instant::now(), gap);
@@ -273,7 +305,13 @@ impl Proposer {
             node.until_clock_is_set().await;
             let began = Instant::now();
             self.crowd.lock().entry_starts(began);
+            self.flight.lock().began[seat] = Some(began);
             let written = raft.client_write(Batch { now: Timestamp::now(), ops }).await;
+            {
+                let flight = &mut *self.flight.lock();
+                flight.began[seat] = None;
+                flight.committed_at = written.is_ok().then(Instant::now);
+            }
             self.crowd.lock().last_entry_took = began.elapsed();
             let mut results = written.map(|written| written.data).unwrap_or_default().into_iter();
             for reply in replies {

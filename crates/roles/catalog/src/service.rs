@@ -13,7 +13,7 @@ use tidewell_wire::Call;
 use tidewell_wire::budget::{ReadAllowances, ReadTabs};
 use tidewell_wire::catalog::{
     Answer, Applied, CatalogError, Command, Commands, EvictEverywhere, List, Lookup, Peek, Placement,
-    ReadBorrowed, ReadPins, ReadRemains, ReadRows, Refusal, Route, Spread,
+    ReadBorrowed, ReadPins, ReadRemains, ReadRows, Refusal, Route, ShowCommit, Spread,
 };
 use tidewell_wire::crashes::ReadCrashes;
 use tidewell_wire::fleet::{
@@ -25,7 +25,7 @@ use tidewell_wire::log::{EndWakes, PollRows, ReadEndings, ReadStamp, RecordEnds,
 use tidewell_wire::migrations::{ListRunning, ReadRound};
 use tidewell_wire::names::{ListOwned, ReadAllOusted, ReadOusted, ReadUnnamed, Resolve};
 use tidewell_wire::rebuild::{
-    AwaitBackup, ReadBackup, ReadEra, ReadRebuild, ReadRecoveries, revocable, timed_epoch,
+    AwaitBackup, ReadBackup, ReadEra, ReadRebuild, ReadRebuildNumber, ReadRecoveries, revocable, timed_epoch,
 };
 use tidewell_wire::row::Row;
 use tidewell_wire::team::{ListTeams, ReadTeam, ReadTotals, ReadUsage};
@@ -119,10 +119,19 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
             Ok(())
         })
         .call(|leader, FindHome(database)| async move { leader.find_home(database) })
-        .call(|leader, heartbeat: Heartbeat| async move { Ok(leader.heartbeat(heartbeat)) })
+        .call(|leader, heartbeat: Heartbeat| async move {
+            let reply = leader.heartbeat(heartbeat);
+            // Nodes then do without the catalog, as they would if it had no majority.
+            match leader.member.proposer.is_stalled() {
+                true => Err(CatalogError::Unavailable("the catalog can't commit".into())),
+                false => Ok(reply),
+            }
+        })
+        .call(|leader, ShowCommit| async move { leader.member.proposer.show_commit().await })
         .call(|leader, report: Suspect| async move { Ok(leader.suspect(report).await) })
         .call(|leader, FindProbe(probe)| async move { identity::find_probe(&leader.member, probe).await })
         .call(|leader, ReadEra| async move { Ok(leader.era) })
+        .call(|leader, ReadRebuildNumber| async move { Ok(leader.rebuild_number) })
         .call(|leader, ReadBackup| async move { backup::progress(&leader.member, leader.era).await })
         .call(|leader, AwaitBackup { era }| async move {
             if era != leader.era {
@@ -148,7 +157,10 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .call(poll_rows)
         .call(|leader, tidewell_wire::sync::ReadLastChange| async move {
             leader.member.barrier.pass().await?;
-            Ok((leader.era, leader.member.state.read(tidewell_catalog_state::changes::last_change)))
+            Ok((
+                leader.rebuild_number,
+                leader.member.state.read(tidewell_catalog_state::changes::last_change),
+            ))
         })
         .read(tidewell_catalog_state::stops::ahead)
         .call(|leader, tidewell_wire::stops::AwaitWitnesses| async move { witness(&leader).await })

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use tidewell_log_client::{Batcher, Writer};
 use tidewell_node::Node;
-use tidewell_wire::catalog::ReadRows;
+use tidewell_wire::catalog::{ReadRows, ShowCommit};
 use tidewell_wire::page::Prepare;
+use tidewell_wire::version::Version;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +22,7 @@ const DATABASES_MAX: usize = 16;
 /// An idle database may stay for one part in this many longer than it was asked to.
 const OVERSTAY_PARTS: u32 = 32;
 const OVERSTAY_MAX: Duration = Duration::from_secs(1);
-/// Suspends begin for this long after the catalog has shown that it has a majority.
+/// Suspends begin for this long after the catalog has shown that it can commit.
 const SIGN_LASTS: Duration = Duration::from_millis(100);
 
 pub struct Batches {
@@ -30,7 +31,7 @@ pub struct Batches {
 }
 
 impl Batches {
-    pub fn start(node: &Node) -> Arc<Self> {
+    pub fn start(node: &Arc<Node>) -> Arc<Self> {
         let begun = node.metrics.counter("compute_wake_batches", "Batches in which cold wakes have begun");
         let batches =
             Arc::new(Self { wakes: Batcher::new(DATABASES_MAX), suspends: Batcher::new(DATABASES_MAX) });
@@ -42,14 +43,18 @@ impl Batches {
                 writers.iter().for_each(Writer::begin);
             }
         });
-        let catalog = node.catalog.clone();
+        let own = node.clone();
         node.network.executor().spawn(async move {
             let mut answered = None::<Instant>;
             loop {
                 let turns = of_suspends.suspends.next().await;
                 while answered.is_none_or(|at| at.elapsed() > SIGN_LASTS) {
-                    match catalog.call(&ReadRows(Vec::new())).await {
-                        Ok(_) => answered = Some(Instant::now()),
+                    let sign = match own.versions().may_use(Version::RELEASE_0_5) {
+                        true => own.catalog.call(&ShowCommit).await,
+                        false => own.catalog.call(&ReadRows(Vec::new())).await.map(drop),
+                    };
+                    match sign {
+                        Ok(()) => answered = Some(Instant::now()),
                         Err(_) => sleep(SIGN_LASTS).await,
                     }
                 }
@@ -68,7 +73,7 @@ impl Batches {
         self.wakes.hurry(|held| held == writer);
     }
 
-    /// For a database that has been idle for all of its `stay`. No turn comes while the catalog has no majority.
+    /// For a database that has been idle for all of its `stay`. No turn comes while the catalog can't commit.
     pub fn turn_to_suspend(&self, stay: Duration) -> oneshot::Receiver<()> {
         let (turn, comes) = oneshot::channel();
         self.suspends.push(turn, OVERSTAY_MAX.min(stay / OVERSTAY_PARTS));

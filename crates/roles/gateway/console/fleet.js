@@ -49,7 +49,7 @@ function linksCard(nodes) {
 
 export function fleetPage({ signal }) {
   const fleet = live(signal, async () => {
-    const { nodes, waiting, zone_risks: risks } = await call("GET", "nodes");
+    const { nodes, waiting, zone_risks: risks, witness_risk: witnessRisk } = await call("GET", "nodes");
     const of = (role) => nodes.filter((node) => node.role === role);
     const values = (role, name) => of(role).filter((node) => node.alive).map((node) => node[name]);
     const sum = (role, name) => values(role, name).reduce((a, b) => a + b, 0);
@@ -63,7 +63,8 @@ export function fleetPage({ signal }) {
     const down = nodes.filter((node) => !node.alive).map((node) => node.name);
     const waits = waiting && card("Waiting", h("p.note.failed", sentence(waiting)), down.length > 0 && h("p", `Down: ${down.join(", ")}`));
     const zones = risks.length > 0 && card("Zones", ...risks.map((risk) => h("p", sentence(risk.message))));
-    return [waits, summary, zones, linksCard(nodes), ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
+    const machines = witnessRisk && card("Machines", h("p", sentence(witnessRisk)));
+    return [waits, summary, zones, machines, linksCard(nodes), ...Object.entries(ROLES).map(([role, layout]) => roleCard(of(role), layout))];
   }, 2);
   return [h("h1", "Fleet"), fleet];
 }

@@ -149,6 +149,8 @@ impl<'a> Keeper<'a> {
 
     /// By the newest row, since a turn at the store can be long in coming.
     async fn retention(&self, pins: &[Pin]) -> (Retention, Premises) {
+        // History lasts by the store's clock too, in case the cluster's is fast.
+        let lag_ms = self.station.terms().store.client().clock_lag_ms().await.unwrap_or(0);
         let held = self.station.held().await;
         let row = self.station.row();
         let premises = Premises::new(&row.settings, pins);
@@ -164,7 +166,7 @@ impl<'a> Keeper<'a> {
         };
         let retention = Retention {
             now: Timestamp::now(),
-            history_ms: premises.history_ms.max(least_ms),
+            history_ms: premises.history_ms.max(least_ms).saturating_add(lag_ms),
             grace_ms: terms.grace_ms,
             hold: if holds_all { Some(row.floor()) } else { held.filter(|_| awake) },
             pins: Some(premises.positions.clone()),

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_core::DatabaseId;
-use tidewell_node::Catalog;
+use tidewell_node::{Catalog, Node};
 use tidewell_wire::Call;
 use tidewell_wire::catalog::{Answer, ReadBorrowed, ReadRows};
 use tidewell_wire::fleet::Fleet;
 use tidewell_wire::page::Evict;
+use tidewell_wire::rebuild::ReadRebuildNumber;
 use tidewell_wire::row::Row;
 use tidewell_wire::trash::ReadTrashed;
+use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use crate::failure::RETRY_PAUSE;
@@ -86,11 +88,24 @@ pub async fn evict(server: Arc<Server>, Evict(id): Evict) {
     server.tier.scrub().await;
 }
 
+/// Recoveries from copies of one bucket may share an era, and each may lack objects that the other has.
+async fn name_of_era(node: &Node, era: u64) -> u64 {
+    while era > 0 && node.versions().cluster.is_none_or(|it| it.in_use >= Version::RELEASE_0_5) {
+        if node.versions().may_use(Version::RELEASE_0_5)
+            && let Ok(number) = node.catalog.call(&ReadRebuildNumber).await
+        {
+            return number;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    era
+}
+
 /// Runs for as long as the process does.
 pub async fn patrol(server: &Server) -> ! {
     let is_known = |fleet: &Arc<Fleet>| fleet.version != Default::default();
     let era = server.node.watch_fleet().wait_for(is_known).await.expect("the node is alive").version.era;
-    server.tier.enter_era(era);
+    server.tier.enter_era(name_of_era(&server.node, era).await);
     while !server.tier.scrub().await {}
     let (mut seen, mut pause) = (HashMap::new(), Duration::ZERO);
     loop {

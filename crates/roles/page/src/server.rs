@@ -12,7 +12,7 @@ use tidewell_wire::catalog::LeavePageServer;
 use tidewell_wire::log::Trim;
 use tidewell_wire::page::PageError;
 use tidewell_wire::rebuild::Uploaded;
-use tidewell_wire::row::{History, Row};
+use tidewell_wire::row::{History, Row, Segment};
 
 use crate::absentees::Absentees;
 use crate::context::Context;
@@ -168,6 +168,13 @@ impl Server {
         if !self.node.is_catalog_silent() {
             let present = self.node.catalog.row(row.id).await.ok().flatten();
             row = present.filter(|row| !row.deleted).ok_or(PageError::NotHere)?;
+        }
+        // It may have started on an empty folder since the catalog fell silent. Another server can then do better.
+        let fleet = self.node.view().fleet.clone();
+        let is_known =
+            |segment: &Segment| segment.members.iter().all(|it| fleet.nodes.contains_key(&it.node));
+        if !row.open_segment().is_none_or(is_known) {
+            return Err(PageError::Unavailable("the page server doesn't know the log nodes".into()));
         }
         Ok(self.guests.take_in(row, |row| self.start(row, true)))
     }

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::time::SystemTime;
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
@@ -150,7 +151,8 @@ impl Connection {
 
     /// Sends a head that announces `length` bytes, and the first of them. Each line of `headers` ends in CRLF.
     pub async fn respond(&mut self, status: u16, headers: &str, length: u64, first: &[u8]) -> io::Result<()> {
-        let head = format!("HTTP/1.1 {status} \r\ncontent-length: {length}\r\n{headers}\r\n");
+        let date = httpdate::HttpDate::from(SystemTime::now());
+        let head = format!("HTTP/1.1 {status} \r\ndate: {date}\r\ncontent-length: {length}\r\n{headers}\r\n");
         self.stream.write_all_buf(&mut Buf::chain(head.as_bytes(), first)).await
     }
 

@@ -61,7 +61,12 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             let mut notes: Vec<_> =
                 nodes.flat_map(|node| [idleness(node), trouble(node)]).flatten().collect();
             let risks = list["zone_risks"].as_array().into_iter().flatten().map(|risk| &risk["message"]);
-            notes.extend(risks.chain([&list["waiting"]]).filter_map(Value::as_str).map(String::from));
+            notes.extend(
+                risks
+                    .chain([&list["witness_risk"], &list["waiting"]])
+                    .filter_map(Value::as_str)
+                    .map(String::from),
+            );
             notes.extend(binding(&list).map(String::from));
             return Ok(Report::list(list, "nodes", &columns).with_notes(&notes));
         }

@@ -88,6 +88,22 @@ async fn the_list_names_a_zone_whose_loss_would_stop_the_cluster() {
 }
 
 #[tokio::test]
+async fn the_list_warns_while_receipts_may_share_the_log_nodes_machines() {
+    let shared = ["log-1", "compute-1", "page-1", "log-2", "compute-2", "page-2"];
+    let options =
+        shared.map(|name| format!("--node-option={name}=--machine=host{}", &name[name.len() - 1..]));
+    let mut cluster = start(&options.each_ref().map(String::as_str)).await;
+    let warns = async |cluster: &Cluster| {
+        succeeds(&mut cluster.command(&["nodes", "list"])).await.contains("receipt")
+    };
+    assert!(warns(&cluster).await);
+    for name in ["compute-1", "compute-2"] {
+        cluster.restart_with(name, &[&format!("--machine={name}")]).await;
+    }
+    eventually("two other machines can keep receipts", async || !warns(&cluster).await).await;
+}
+
+#[tokio::test]
 async fn up_says_whom_the_catalog_waits_for_and_not_that_it_answers() {
     let (mut cluster, ..) = shop(&[]).await;
     let (folder, said) = (cluster.node("catalog-1").data_dir, cluster.dir().join("logs/up.log"));

@@ -57,6 +57,11 @@ async fn an_awake_database_outlasts_the_catalog_and_its_page_server() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_awake_database_outlasts_restarts_of_its_page_servers_without_the_catalog() {
+    run_of(Episode::RestartsInOutages, short_load(10)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_forgotten_wake_costs_no_commit() {
     let report = run_of(Episode::ForgetfulCatalog, short_load(4)).await;
     assert!(report.counts.contains_key("losses of the catalog"), "{report}");

@@ -38,6 +38,10 @@ pub enum Episode {
     Metered,
     /// The catalog has no majority for a third of the run, from 24 s to ten minutes, and a page server is lost meanwhile
     CatalogOutages,
+    /// The same, but the members' disks hang or are full. It needs --power-loss
+    HungCatalogDisks,
+    /// The same, but the members are killed, and the page servers start again meanwhile
+    RestartsInOutages,
     /// Some machines don't return from a power cut, and the cluster goes on without them
     PowerCuts,
     /// Nodes go forward and back between two releases. The upgrade is finalized after two thirds of the run

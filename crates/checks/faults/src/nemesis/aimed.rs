@@ -6,6 +6,7 @@ use fastrand::Rng;
 use serde_json::json;
 
 use super::errands::Errand;
+use super::outage::Outage;
 use super::plan::{HEALTH_LAG_MS, Harm, Plan, Step, Victims};
 use crate::lab::{Episode, every_node, nodes_of};
 
@@ -40,13 +41,16 @@ pub fn schedule(kinds: &[Episode], mut plan: Plan, seed: u64) -> impl Iterator<I
         Episode::Metered => Some([vec![Step::Count { has_catalog: false }], metered.next()?].concat()),
         Episode::Moves => Some(moves(&mut rng)),
         Episode::Overloads => Some(overload(&mut rng)),
-        Episode::CatalogOutages => Some(vec![
-            wait(500..2000, &mut rng),
-            Step::OutlastCatalog {
-                harm: [Harm::Kill, Harm::Pause][round % 2].clone(),
-                seconds: plan.outage_seconds(),
-            },
-        ]),
+        Episode::CatalogOutages => {
+            let harm = &[Harm::Kill, Harm::Pause][round % 2];
+            Some(outage(harm, harm, false, &plan, &mut rng))
+        }
+        Episode::HungCatalogDisks => {
+            Some(outage(&[Harm::StallDisk, Harm::FillDisk][round % 2], &Harm::Kill, false, &plan, &mut rng))
+        }
+        Episode::RestartsInOutages => {
+            Some(outage(&Harm::Kill, &Harm::Restart, round % 2 == 0, &plan, &mut rng))
+        }
         Episode::PowerCuts => Some(super::power_cuts::plan(round, &mut rng)),
         Episode::Upgrades => Some(super::upgrades::plan(round, &mut rng)),
         Episode::Zones => Some(super::zones::plan(&mut rng)),
@@ -255,6 +259,11 @@ fn ending() -> [Step; 3] {
 
 pub(super) fn wait(ms: std::ops::Range<u64>, rng: &mut Rng) -> Step {
     Step::Wait { ms: rng.u64(ms) }
+}
+
+fn outage(members: &Harm, server: &Harm, has_every_server: bool, plan: &Plan, rng: &mut Rng) -> Vec<Step> {
+    let outage = Outage { members: members.clone(), server: server.clone(), has_every_server };
+    vec![wait(500..2000, rng), Step::OutlastCatalog { outage, seconds: plan.outage_seconds() }]
 }
 
 #[cfg(test)]

@@ -163,7 +163,7 @@ impl<'a> Nemesis<'a> {
             Step::LoseCatalog { emptied, put_back } => self.lose_catalog(&emptied, &put_back)?,
             Step::FindTraces => self.find_traces().await?,
             Step::PutBackTwoLogDisks => self.put_back_two_log_disks().await?,
-            Step::OutlastCatalog { harm, seconds } => self.outlast_catalog(harm, seconds).await?,
+            Step::OutlastCatalog { outage, seconds } => self.outlast_catalog(outage, seconds).await?,
             Step::PutBackDisk(node) => {
                 self.note(format!("give {} an old disk", lab.nodes[node].name));
                 lab.put_back_disk(node)

@@ -15,8 +15,18 @@ use crate::{patiently, sleep_ms};
 
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outage {
+    /// What most of the members suffer.
+    pub members: Harm,
+    /// What the database's page server suffers.
+    pub server: Harm,
+    /// The other page servers suffer that too.
+    pub has_every_server: bool,
+}
+
 impl Nemesis<'_> {
-    pub(super) async fn outlast_catalog(&mut self, harm: Harm, seconds: u64) -> Option<()> {
+    pub(super) async fn outlast_catalog(&mut self, outage: Outage, seconds: u64) -> Option<()> {
         let (lab, session) = (self.lab, &self.lab.session);
         let name = format!("a{:x}", fastrand::u64(..));
         let token = patiently(|| async {
@@ -46,8 +56,10 @@ impl Nemesis<'_> {
         let mut victims = lab.role("catalog");
         fastrand::shuffle(&mut victims);
         victims.truncate(victims.len() / 2 + 1);
-        victims.push(server.await?);
-        self.harm(victims, harm).await;
+        let server = server.await?;
+        let servers = if outage.has_every_server { lab.role("page") } else { vec![server] };
+        self.harm(victims, outage.members).await;
+        self.harm(servers, outage.server).await;
         let (end, mut rounds) = (Instant::now() + Duration::from_secs(seconds), 0);
         while rounds < 2 || Instant::now() < end {
             rounds += 1;

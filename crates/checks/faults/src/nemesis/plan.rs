@@ -8,6 +8,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 
 use super::errands::Errand;
+use super::outage::Outage;
 use crate::lab::{NodeId, every_node, nodes_of};
 
 /// A dead node may be listed as healthy for this long, so an earlier list proves nothing.
@@ -71,9 +72,8 @@ pub enum Step {
     },
     FindTraces,
     PutBackTwoLogDisks,
-    /// Most of its members suffer this for a long time, and so does a page server.
     OutlastCatalog {
-        harm: Harm,
+        outage: Outage,
         seconds: u64,
     },
     PutBackDisk(NodeId),

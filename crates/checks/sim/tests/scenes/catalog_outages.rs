@@ -147,3 +147,101 @@ fn a_heavy_writer_leaves_room_for_a_stand_ins_other_guests() {
         assert_eq!(waiting.await.unwrap().unwrap().rows, json!([[HEAVY_MB << 20]]));
     });
 }
+
+/// The other members' disks hang, or the leader's too. They still confirm reads.
+fn outlast_disks(harm: fn(&Lab, NodeId), spares_leader: bool) {
+    play_with(OPTIONS, async move |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, server) = wake(lab, &api).await;
+        let leader = lab.leader_among(&lab.role("catalog")).await.unwrap();
+        lab.role("catalog")
+            .into_iter()
+            .filter(|it| !spares_leader || *it != leader)
+            .for_each(|it| harm(lab, it));
+        sleep_ms(15_000).await;
+        use_row(&shop, 700).await;
+        lab.kill(server);
+        sleep_ms(6000).await;
+        use_row(&shop, 1400).await;
+        scene.heal().await;
+        api.evict("shop").await;
+        assert_eq!(shop.value("SELECT count(*) FROM t WHERE i = -rowid").await, 3);
+    });
+}
+
+#[test]
+fn a_database_outlasts_the_followers_hung_disks() {
+    outlast_disks(Lab::stall_disk, true);
+}
+
+#[test]
+fn it_outlasts_every_members_hung_disk() {
+    outlast_disks(Lab::stall_disk, false);
+}
+
+#[test]
+fn it_outlasts_their_full_disks() {
+    outlast_disks(Lab::fill_disk, true);
+}
+
+/// A replica has none of the new pages, and only the log has them.
+fn read_the_log_after(fault: impl AsyncFnOnce(&Lab, NodeId) + Send + 'static) {
+    const AWAKE: &[&str] = &["compute=--idle-timeout-ms=600000", "page=--upload-age-ms=600000"];
+    play_with(AWAKE, async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let (shop, server) = wake(lab, &api).await;
+        let replica = shop.replica(None);
+        replica.value("SELECT i FROM t WHERE rowid = 1").await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        sleep_ms(3000).await;
+        fault(lab, server).await;
+        sleep_ms(3000).await;
+        shop.run("CREATE TABLE u AS SELECT randomblob(100000) AS v").await;
+        sleep_ms(3000).await;
+        assert_eq!(replica.value("SELECT length(hex(v)) FROM u").await, 200_000);
+    });
+}
+
+#[test]
+fn a_lone_page_server_that_restarts_in_the_outage_reads_the_log() {
+    read_the_log_after(async |lab, server| {
+        lab.role("page").into_iter().for_each(|node| lab.kill(node));
+        lab.start_node(server).await;
+    });
+}
+
+#[test]
+fn one_that_restarts_on_an_empty_disk_leaves_its_databases_to_another() {
+    read_the_log_after(async |lab, server| {
+        lab.wipe(server);
+        lab.start_node(server).await;
+    });
+}
+
+#[test]
+fn so_does_one_that_is_cut_off_from_the_log() {
+    read_the_log_after(async |lab, server| lab.network.cut(&[server], &lab.role("log")));
+}
+
+/// An open bug. A page server keeps each new record in memory until the catalog has recorded an upload.
+#[test]
+#[should_panic(expected = "its read waits for the catalog")]
+fn a_heavy_writer_reads_its_new_pages_without_the_catalog() {
+    const SIZES: &[&str] =
+        &["compute=--idle-timeout-ms=600000", "page=--ingest-mb=16", "log=--log-disk-limit-mb=1024"];
+    play_with(SIZES, async |scene| {
+        let (lab, heavy) = (&scene.lab, api(&scene.lab, 0).create("heavy").await);
+        heavy.run("CREATE TABLE t (v)").await;
+        let replica = heavy.replica(None);
+        replica.value("SELECT count(*) FROM t").await;
+        lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+        let work = async {
+            for _ in 0..40 {
+                heavy.script("INSERT INTO t VALUES (randomblob(1000000))").await?;
+            }
+            sleep_ms(3000).await;
+            replica.execute("SELECT sum(length(hex(v))) FROM t", &[]).await
+        };
+        assert!(work.await.is_ok(), "its read waits for the catalog");
+    });
+}

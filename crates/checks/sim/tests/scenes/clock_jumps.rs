@@ -57,3 +57,35 @@ fn a_jump_of_days_dates_no_deletion() {
         assert!(refusal.status == 503 && refusal.message.contains("jumped"), "{refusal:?}");
     });
 }
+
+/// Restarts the members together, so that nothing in the cluster holds the jump off.
+async fn restart_ahead(lab: &Lab, by_s: i32) {
+    lab.role("catalog").into_iter().for_each(|member| lab.kill(member));
+    lab.start_clocks_ahead(by_s);
+    crate::lost_copies::start(lab, &lab.role("catalog")).await;
+    sleep_ms(30_000).await;
+}
+
+#[test]
+fn members_that_restart_days_ahead_of_the_store_erase_no_trash_and_no_history() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("gone").await;
+        api.delete("gone").await;
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        let position = api.show("shop").await["position"].take();
+        shop.run("DELETE FROM t").await;
+        api.evict("shop").await;
+
+        restart_ahead(lab, 48 * 3600).await;
+        shop.run("INSERT INTO t VALUES (8)").await;
+        api.evict("shop").await;
+        sleep_ms(30_000).await;
+        restart_ahead(lab, 0).await;
+        let in_trash = trash(lab).await.len();
+        let restored = api.call("POST", "databases/shop/restore", json!({"position": position})).await;
+        assert_eq!((in_trash, restored.err().map(|it| it.message)), (1, None));
+        assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+    });
+}

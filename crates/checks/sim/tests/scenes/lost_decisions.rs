@@ -263,6 +263,29 @@ fn the_record_of_a_drain_outlasts_a_stalled_backup() {
 }
 
 #[test]
+fn that_of_a_drain_is_noted_once_the_log_nodes_are_back() {
+    play_without_detours(&[], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let saved = backup(lab).await;
+        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "catalog/backup"})).await;
+        lab.role("log").into_iter().for_each(|node| lab.kill(node));
+        api.post("nodes/compute-1/drain", Value::Null).await;
+        sleep_ms(5000).await;
+        start(lab, "log").await;
+        sleep_ms(30_000).await;
+        lab.role("gateway").into_iter().for_each(|gateway| lab.kill(gateway));
+        lab.empty_catalog();
+        lab.store_faults(json!({"put_error_rate": 0.0})).await;
+        start(lab, "gateway").await;
+        rebuild_from(lab, &saved).await;
+        assert!(
+            api.get("audit").await.to_string().contains("compute-1/drain"),
+            "the audit log has lost the call"
+        );
+    });
+}
+
+#[test]
 fn so_does_that_of_a_suspend() {
     the_record_outlasts_the_catalog("databases/shop/suspend", Value::Null, "databases/shop/suspend");
 }

@@ -34,6 +34,7 @@ mod homes;
 mod hot_writers;
 mod lagging_survivor;
 mod large_catalogs;
+mod left_options;
 mod links;
 mod local_copies;
 mod lone_commits;

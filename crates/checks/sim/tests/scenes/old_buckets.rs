@@ -334,3 +334,40 @@ fn keep_tokens_after_a_deletion(keeps_log: bool) {
         assert!(deleted.script("SELECT 1").await.is_err(), "the deleted database's token works again");
     });
 }
+
+#[test]
+fn a_rebuild_does_not_wait_for_log_nodes_of_its_backup_that_were_retired_since() {
+    play_without_detours(&[], async |scene| {
+        let lab = &scene.lab;
+        api(lab, 0).create("shop").await;
+        let saved = backup(lab).await;
+        for &node in &lab.role("log")[..2] {
+            lab.wipe(node);
+            retire(lab, node).await;
+        }
+        rebuild_from(lab, &saved).await;
+        assert_eq!(holds(lab).await, [true; 2], "their notes are gone");
+    });
+}
+
+#[test]
+fn two_recoveries_of_one_copy_share_no_cursor_and_no_number() {
+    play_without_detours(&[TAKE_OVER], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        api.create("shop").await;
+        let objects = copy(lab).await;
+        recover(lab, &objects, false).await;
+        let (cursor, number) =
+            (api.get("changes").await["cursor"].take(), api.get("rebuild").await["number"].take());
+        let follow = format!("changes?cursor={}", cursor.as_str().unwrap());
+        api.get(&follow).await;
+
+        recover(lab, &objects, false).await;
+        let acceptance = json!({"number": number, "tokens": "keep"});
+        let answers = [
+            api.call("GET", &follow, Value::Null).await,
+            api.call("POST", "rebuild/accept", acceptance).await,
+        ];
+        assert_eq!(answers.map(|it| it.err().map(|it| it.status)), [Some(410), Some(409)]);
+    });
+}

@@ -95,3 +95,31 @@ fn a_piece_that_lands_after_its_databases_erasure_is_deleted() {
             .await;
     });
 }
+
+#[test]
+fn usage_and_refused_calls_reach_the_backup_though_nothing_else_changes() {
+    play_without_detours(&[crate::slow_logs::AWAKE], async |scene| {
+        let (lab, api) = (&scene.lab, api(&scene.lab, 0));
+        let shop = api.create("shop").await;
+        shop.run("CREATE TABLE t AS SELECT value FROM generate_series(1, 1000)").await;
+        api.evict("shop").await;
+        shop.run("SELECT 1").await;
+        sleep_ms(20_000).await;
+        let rows_read = async || {
+            let hours = api.get("usage?database=shop").await["hours"].take();
+            hours.as_array().unwrap().iter().map(|hour| hour["rows_read"].as_u64().unwrap()).sum::<u64>()
+        };
+        let before = rows_read().await;
+        shop.run("SELECT sum(value) FROM t").await;
+        api.call("POST", "databases/shop/rename", json!({"name": "No Such Name"})).await.unwrap_err();
+        sleep_ms(120_000).await;
+        lab.role("compute").into_iter().for_each(|node| lab.kill(node));
+        lab.empty_catalog();
+        crate::lost_copies::start(lab, &lab.role("compute")).await;
+        rebuild(lab).await;
+        let calls = api.get("audit").await;
+        let is_refusal = |call: &Value| call["status"] == 400;
+        let has_refusal = calls["calls"].as_array().unwrap().iter().any(is_refusal);
+        assert_eq!((rows_read().await >= before + 1000, has_refusal), (true, true), "{calls}");
+    });
+}

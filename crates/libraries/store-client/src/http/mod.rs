@@ -26,6 +26,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use self::pool::Connection;
 pub(crate) use self::pool::Pool;
 use crate::backend::{Attempt, Body, Fault, Payload};
+use crate::clock::Reading;
 
 /// Not CRC-32C: what is uploaded is made of pieces that end in their own, so many objects would have the same.
 pub(crate) const CRC_HEADER: &str = "x-amz-checksum-crc64nvme";
@@ -129,6 +130,10 @@ pub(crate) async fn send(
         () = silence => return Err(Fault::Silent),
     };
     let header = |name| head.headers.get(name)?.to_str().ok();
+    // A proxy's error page has the proxy's clock, or none.
+    if !head.status.is_server_error() {
+        *pool.clock.lock() = Some(Reading::of(header("date")));
+    }
     let is_chunked = header("transfer-encoding").is_some();
     Ok(Answer {
         status: head.status.as_u16(),

@@ -23,6 +23,7 @@ use tokio_util::either::Either;
 
 use super::{Outgoing, patiently};
 use crate::backend::{Attempt, Fault};
+use crate::clock::Reading;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 /// A connection that has been idle for between one and two of these is closed.
@@ -68,6 +69,7 @@ pub(crate) struct Pool {
     tls: Option<(TlsConnector, ServerName<'static>)>,
     idle: Mutex<Idle>,
     addresses: tokio::sync::Mutex<Addresses>,
+    pub clock: Mutex<Option<Reading>>,
 }
 
 #[derive(Default)]
@@ -101,7 +103,7 @@ impl Pool {
         };
         let (tls, idle, addresses) =
             (is_https.then(tls).transpose()?, Default::default(), Default::default());
-        Ok(Arc::new(Self { host: host.into(), port, tls, idle, addresses }))
+        Ok(Arc::new(Self { host: host.into(), port, tls, idle, addresses, clock: Mutex::default() }))
     }
 
     pub(super) async fn take(self: &Arc<Self>, patience: Duration) -> Attempt<Connection> {

@@ -163,3 +163,42 @@ async fn one_silent_connection_ends_those_that_have_been_idle_as_long() {
     let retry = async { assert_eq!(fetch(&pool).await.unwrap(), b"ok") };
     tokio::join!(retry, accept_and_answer(&listener, WHOLE));
 }
+
+#[tokio::test]
+async fn a_call_of_any_kind_leaves_a_dead_connection_behind() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [format!("http://{}", listener.local_addr().unwrap())];
+    let bucket = crate::Bucket {
+        urls: &urls,
+        name: "bucket",
+        region: "region",
+        keys: crate::fixed_keys("id", "secret"),
+        allows_plain_http: true,
+        style: Default::default(),
+    };
+    let client = crate::Client::connect(&bucket).unwrap();
+    // Each connection answers one request, and then passes nothing. Its client must not have given up on it yet.
+    let serve = async {
+        let mut dead = Vec::<TcpStream>::new();
+        loop {
+            let mut socket = listener.accept().await.unwrap().0;
+            if let Some(last) = dead.last_mut() {
+                let is_closed = timeout(Duration::from_millis(50), last.read_to_end(&mut Vec::new())).await;
+                assert!(is_closed.is_err(), "the call has waited out its patience");
+            }
+            let text = "HTTP/1.1 206 OK\r\ncontent-range: bytes 0-0/1\r\ncontent-length: 1\r\n\
+                        etag: \"d41d8cd98f00b204e9800998ecf8427e\"\r\n\r\nx";
+            answer(&mut socket, [text.as_bytes()], Duration::ZERO).await;
+            dead.push(socket);
+        }
+    };
+    let calls = async {
+        client.head("key").await.unwrap();
+        client.head("key").await.unwrap();
+        client.put("key", Vec::new()).await.unwrap();
+    };
+    tokio::select! {
+        () = calls => {}
+        () = serve => {}
+    }
+}

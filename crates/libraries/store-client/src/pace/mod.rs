@@ -139,6 +139,33 @@ impl Pace {
             }
         }
     }
+
+    /// The same, with a second copy beside a call that is so late that its connection may be dead. The pool has given up its
+    /// idle connections by then, so the copy dials a new one.
+    pub async fn retry_and_hedge<T, F: Future<Output = Attempt<T>>>(
+        &self,
+        access: Access,
+        attempt: impl Fn(Duration) -> F,
+    ) -> Attempt<T> {
+        let second = async {
+            let began = Instant::now();
+            tokio::time::sleep(2 * self.latencies.timing().overdue).await;
+            // Uploads may be sharing a slow line, which more copies would only fill.
+            while began.elapsed() < Duration::from_secs(self.uploads.bytes() / SLOWEST_BYTES_PER_S) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            let (budget, throttle) = (&self.budgets[access as usize], &self.throttles[access as usize]);
+            (throttle.is_calm() && !budget.is_low() && budget.take_retry()).then_some(())?;
+            Box::pin(self.retry(access, &attempt))
+                .await
+                .map_or_else(|it| it.is_answer().then_some(Err(it)), |it| Some(Ok(it)))
+        };
+        tokio::select! {
+            biased;
+            outcome = self.retry(access, &attempt) => outcome,
+            Some(outcome) = second => outcome,
+        }
+    }
 }
 
 /// The attempts of one call.

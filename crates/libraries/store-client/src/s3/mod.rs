@@ -37,6 +37,7 @@ use self::endpoint::Endpoint;
 use self::xml::Document;
 use crate::Guard;
 use crate::backend::{Attempt, Backend, Body, Cursor, Fault, Page, Part, Payload};
+use crate::clock::Reading;
 use crate::http::{self, Answer, CRC_HEADER};
 
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -273,6 +274,10 @@ impl Body for Nothing {
 
 #[async_trait]
 impl Backend for S3 {
+    fn clock(&self) -> Option<Reading> {
+        *self.endpoints[0].pool.clock.lock()
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>, patience: Duration) -> Attempt<Box<dyn Body>> {
         let (start, end) = range.map_or((0, None), |range| (range.start, Some(range.end)));
         match self.read(key, start, end, patience).await {

@@ -13,10 +13,12 @@ impl<T: TableMut> Machine<'_, T> {
     /// Frees some of what is held. Its sender repeats it until all is.
     pub(crate) fn accept_rebuild(
         &mut self,
-        Acceptance { era, tokens, allows_deletion }: Acceptance,
+        Acceptance { number, tokens, allows_deletion }: Acceptance,
     ) -> Verdict {
         let report = report(self.table).ok_or(Refusal::NotFound)?;
-        require(report.era == era && tokens.zip(report.tokens).is_none_or(|(now, before)| now == before))?;
+        require(
+            report.number == number && tokens.zip(report.tokens).is_none_or(|(now, before)| now == before),
+        )?;
         require(!allows_deletion || hold(self.table).orphans.is_empty())?;
         if let Some(tokens) = tokens {
             record_report(self.table, RebuildReport { tokens: Some(tokens), ..report });

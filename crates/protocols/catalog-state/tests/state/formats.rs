@@ -49,7 +49,7 @@ fn commands_keep_their_numbers_and_fields() {
     let record = Command::RecordCall { entry, kind: tidewell_wire::audit::CallKind::Other };
     is_stored_as(record, &[&[0, 38, 7, 3, 0, 0, 0], b"\x01M\x02/p\x01b", &[1, 4, 7]]);
 
-    let acceptance = Acceptance { era: 7, tokens: Some(OldTokens::Revoke), allows_deletion: false };
+    let acceptance = Acceptance { number: 7, tokens: Some(OldTokens::Revoke), allows_deletion: false };
     is_stored_as(Command::AcceptRebuild(acceptance), &[&[0, 42, 7, 1, 1, 0]]);
     let musts = Musts { changed: Progress { era: 1, index: 5 }, revoked: Progress { era: 0, index: 3 } };
     is_stored_as(Op::Saved(Default::default(), musts), &[&[14, 0, 0, 0, 0, 0, 1, 5, 0, 3]]);

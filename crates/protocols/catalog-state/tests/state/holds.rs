@@ -16,7 +16,7 @@ impl Catalog {
         hold::keep_objects(&mut self.table, self.now);
         hold::record_report(
             &mut self.table,
-            RebuildReport { era, at: self.now, tokens: None, doubted_end: None, lines: vec![] },
+            RebuildReport { number: era, at: self.now, tokens: None, doubted_end: None, lines: vec![] },
         );
     }
 
@@ -30,7 +30,7 @@ impl Catalog {
 }
 
 fn accept(era: u64, tokens: Option<OldTokens>, allows_deletion: bool) -> Command {
-    Command::AcceptRebuild(Acceptance { era, tokens, allows_deletion })
+    Command::AcceptRebuild(Acceptance { number: era, tokens, allows_deletion })
 }
 
 /// The epochs are 4, 0 and 2.
@@ -166,7 +166,7 @@ fn the_first_version_of_a_hold_is_read() {
     ];
     catalog.table.extend(values.map(|(key, value)| (key.to_vec(), value.to_vec())));
     let report = RebuildReport {
-        era: 1,
+        number: 1,
         at: Timestamp(7),
         tokens: None,
         doubted_end: Some(Timestamp(5)),

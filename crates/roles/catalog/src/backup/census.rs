@@ -19,6 +19,7 @@ use tidewell_wire::row::Row;
 use tidewell_wire::{Call, Ping};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::heir;
 use crate::member::Member;
 use crate::saved::Decisions;
 
@@ -36,6 +37,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 pub struct Census {
     /// Every node that the backup or a roster lists, or that has called, at its present address.
     pub nodes: BTreeMap<NodeName, NodeInfo>,
+    /// [A new fleet](heir::is_new_fleet) has taken the store over, so the old one is given up as a whole.
+    pub replaces_fleet: bool,
     /// Those of all the log nodes that answered.
     roster: Roster,
     /// The log nodes whose disks came after the backup, and were retired again.
@@ -76,12 +79,6 @@ pub struct Census {
     pub findings: Vec<String>,
 }
 
-/// Whether the operator has said to go on without what this node had, if it doesn't answer with it. That word is spent once
-/// this process has seen the catalog serve, since a node of that name may have taken commits afterwards.
-pub fn is_given_up(member: &Member, node: &NodeName) -> bool {
-    member.takes_over_store() || !member.has_served() && member.options.rebuild_without.contains(node)
-}
-
 async fn ask_within<C: Call>(
     member: &Member,
     node: &NodeInfo,
@@ -95,15 +92,6 @@ async fn ask_within<C: Call>(
 
 pub async fn ask<C: Call>(member: &Member, node: &NodeInfo, request: C) -> Result<C::Reply, CallError> {
     ask_within(member, node, request, ANSWER_TIME).await
-}
-
-/// Gives `None` if it may be running, and doesn't answer.
-pub async fn rows_of(member: &Member, page_server: &NodeInfo) -> Option<Vec<Row>> {
-    match ask(member, page_server, ListRows).await {
-        Ok(rows) => Some(rows),
-        Err(CallError::Refused) => Some(Vec::new()),
-        Err(_) => is_given_up(member, &page_server.name).then(Vec::new),
-    }
 }
 
 /// Has each of these processes start again, and waits until none answers. One could go on committing to log nodes that
@@ -139,6 +127,7 @@ impl Census {
         let (silent, lacks_a_disk) = loop {
             let all_have_called = began.elapsed() >= CALLING_TIME;
             let mut callers = member.callers.of(read::cluster(table));
+            census.replaces_fleet = member.takes_over_store() && heir::is_new_fleet(backed_up, &callers);
             callers.retain(|caller| !census.is_replaced_elsewhere(table, caller));
             census.nodes.extend(callers.into_iter().map(|node| (node.name.clone(), node)));
             let mut silent = census.seal(member, ANSWER_TIME.max(2 * began.elapsed())).await;
@@ -173,7 +162,7 @@ impl Census {
             unnoted.extend(census.log_nodes.iter().filter(has_restarted).map(|node| &node.machine));
             census.has_witnesses = are_few(&unnoted);
             let names = silent.iter().map(|node| &node.name);
-            let awaited: Vec<_> = names.filter(|name| !is_given_up(member, name)).collect();
+            let awaited: Vec<_> = names.filter(|name| !census.is_given_up(member, name)).collect();
             let can_spare_one = || {
                 !census.is_partial && began.elapsed() >= GRACE && census.is_settled(member, table, &silent)
             };
@@ -182,7 +171,7 @@ impl Census {
             }
             if complained.elapsed() >= COMPLAIN_EVERY {
                 complained = Instant::now();
-                let names = awaited.iter().map(|name| name.as_str()).collect::<Vec<_>>().join(",");
+                let names = member.gate.waivers.words_for(&member.gate.store, &awaited).await;
                 let complaint = format!(
                     "the rebuild waits for log nodes. Start them or, if their disks are lost for good, \
                      start every catalog member with --rebuild-without {names}"
@@ -200,7 +189,14 @@ impl Census {
             }
             sleep(PAUSE).await;
         };
-        census.findings.extend(silent.iter().map(|node| format!("Log node {} didn't answer.", node.name)));
+        let is_retired = |name| census.replaces_fleet || census.is_retired_since(name);
+        let findings = Vec::from_iter(silent.iter().map(|NodeInfo { name, .. }| match is_retired(name) {
+            true => format!("Log node {name} didn't answer, and is retired."),
+            false => format!(
+                "Log node {name} didn't answer. If its disk is lost for good, run `tidewell nodes retire {name}`."
+            ),
+        }));
+        census.findings.extend(findings);
         // Most power cuts leave such frames, and they can have lost a commit only beside another fault.
         for node in census.damaged.iter().filter(|_| lacks_a_disk || census.damaged.len() >= 2) {
             census.findings.push(format!(
@@ -214,13 +210,13 @@ impl Census {
             census.findings.push(finding.into());
         }
         (census.given_up, census.silent_log_nodes) =
-            silent.into_iter().partition(|node| is_given_up(member, &node.name));
+            silent.into_iter().partition(|node| census.is_given_up(member, &node.name));
         // The first of them stand in for a segment's missing members.
         let returners = census.returners(table);
         census.log_nodes.sort_by_key(|info| spares(info, &returners));
 
         let page_servers: Vec<_> = census.in_role(Role::Page).cloned().collect();
-        let answers = join_all(page_servers.iter().map(|node| rows_of(member, node))).await;
+        let answers = join_all(page_servers.iter().map(|node| census.rows_of(member, node))).await;
         for (node, answer) in page_servers.into_iter().zip(answers) {
             match answer {
                 Some(rows) => census.rows.extend(rows),
@@ -231,10 +227,27 @@ impl Census {
         census
     }
 
+    /// Whether the operator has said to go on without what this node had, if it doesn't answer with it. That word is spent once
+    /// this process has seen the catalog serve, since a node of that name may have taken commits afterwards.
+    pub fn is_given_up(&self, member: &Member, node: &NodeName) -> bool {
+        self.replaces_fleet
+            || self.is_retired_since(node)
+            || !member.gate.has_served() && member.gate.waivers.cover(node)
+    }
+
+    /// Gives `None` if it may be running, and doesn't answer.
+    pub async fn rows_of(&self, member: &Member, page_server: &NodeInfo) -> Option<Vec<Row>> {
+        match ask(member, page_server, ListRows).await {
+            Ok(rows) => Some(rows),
+            Err(CallError::Refused) => Some(Vec::new()),
+            Err(_) => self.is_given_up(member, &page_server.name).then(Vec::new),
+        }
+    }
+
     /// Whether every segment that the rebuild may end or list can do without the silent nodes.
     fn is_settled(&self, member: &Member, table: &impl Table, silent: &[NodeInfo]) -> bool {
         let absence = |name: &NodeName| match member.gate.roll.is_given_up(name.as_str()) {
-            _ if is_given_up(member, name) => Absence::Lost,
+            _ if self.is_given_up(member, name) => Absence::Lost,
             true => Absence::GivenUp,
             false => Absence::Unexplained,
         };

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewell_catalog_state::backup::{Musts, is_news};
+use tidewell_catalog_state::backup::{Musts, is_minor_news, is_news};
 use tidewell_catalog_state::{Backup, Op};
 use tidewell_wire::fleet::Progress;
 use tokio::sync::watch;
@@ -24,6 +24,8 @@ use crate::member::Member;
 use crate::store_watch::minding;
 
 const EVERY: Duration = Duration::from_secs(1);
+/// Minor news waits this long for other changes to go with.
+const MINOR_EVERY: Duration = Duration::from_secs(30);
 const WANTED_EVERY: Duration = Duration::from_millis(50);
 const OVERLAPPING_MAX: usize = 6;
 /// After a piece that took so long, they go one at a time. The store may be short of bandwidth, which they would multiply.
@@ -69,8 +71,11 @@ impl Changes<'_> {
         // Where the pieces under way end, but for those that another has overtaken.
         let mut ends = BTreeSet::new();
         let (mut is_wanted, mut is_slow, mut has_base, mut looked) = (false, false, false, Instant::now());
+        // The last minor news that the store lacks, and since when it has lacked any.
+        let mut minor = None::<(u64, Instant)>;
         loop {
             let (backup, quiet) = *self.landed.borrow();
+            minor.take_if(|(index, _)| Some(*index) <= backup.through);
             ends.retain(|end| *end > quiet.index);
             let has_room = ends.len() < if is_slow || !is_wanted { 1 } else { OVERLAPPING_MAX };
             let pause = match is_wanted {
@@ -109,8 +114,13 @@ impl Changes<'_> {
             let full = full.filter(|index| *index <= applied.index).map(|index| Mark { index, ..quiet });
             let last = full.unwrap_or(applied);
             let since = batches(member, ends.last().unwrap_or(&quiet.index) + 1, last.index).await?;
-            let has_news =
-                since.is_none_or(|since| since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news));
+            if let Some((index, _)) =
+                since.iter().flatten().rfind(|(_, batch)| batch.ops.iter().any(is_minor_news))
+            {
+                minor = Some((*index, minor.map_or(looked, |(_, since)| since)));
+            }
+            let has_news = ends.is_empty() && minor.is_some_and(|(_, since)| since.elapsed() >= MINOR_EVERY)
+                || since.is_none_or(|since| since.iter().flat_map(|(_, batch)| &batch.ops).any(is_news));
             if !has_news && (full.is_none() || !ends.is_empty()) {
                 if ends.is_empty() {
                     self.landed.send_modify(|(_, quiet)| *quiet = last.max(*quiet));

@@ -2,8 +2,9 @@
 //!
 //! A backup alone doesn't tell a lost catalog from a drill on a live cluster's store, and an idle cluster leaves no
 //! trace there. But a node greets only the catalog that it works for. So a rebuild goes ahead once it is greeted from a
-//! disk that the backup knows.
+//! disk that the backup knows, unless that may be a copy: the node and every member then have new addresses.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -26,21 +27,28 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub async fn claim_store(member: &Member, table: &impl Table) {
     let (cluster, args) = (read::cluster(table), &member.node.args.store);
     let known: Vec<_> = read::nodes(table).into_iter().map(|record| record.state).collect();
-    // The stand-in is part of the store, and serves a drill as well as the cluster.
-    let is_known = |caller: &NodeInfo| {
-        caller.role != Role::Store && known.iter().any(|node| node.info.disk == caller.disk)
+    let mut members = known.iter().filter(|node| node.info.role == Role::Catalog);
+    // A catalog that rebuilds itself has [seen](crate::identity) by now that its own disks are no copies.
+    let has_stayed = member.behind.era().is_some()
+        || members.any(|node| member.node.args.catalog.contains(&node.info.address));
+    let is_heirs = |caller: &NodeInfo| {
+        known.iter().filter(|node| node.info.disk == caller.disk).any(|node| match caller.role {
+            // The stand-in holds the bucket. Where it was, it serves a drill as well as the cluster.
+            Role::Store => node.info.address != caller.address,
+            _ => has_stayed || node.info.address == caller.address,
+        })
     };
     let mut since = Instant::now();
     loop {
         let callers = member.callers.of(cluster);
-        if known.is_empty() || member.takes_over_store() || callers.iter().any(is_known) {
+        if known.is_empty() || member.takes_over_store() || callers.iter().any(is_heirs) {
             break;
         }
         if since.elapsed() > PATIENCE {
             let reason = format!(
-                "no node here has a disk of the cluster in {args}, so that cluster may be alive elsewhere, and a \
-                 rebuild would destroy its data. Start its log nodes with this catalog's addresses. If all its disks \
-                 are lost, or this bucket is a copy, start every member with --take-over-store"
+                "no node here has both a disk and an address of the cluster in {args}, so that cluster may be alive \
+                 elsewhere, and a rebuild would destroy its data. Start its log nodes with this catalog's addresses. If \
+                 all its disks are lost or have moved, or this bucket is a copy, start every member with --take-over-store"
             );
             if member.callers.of(None).iter().any(|caller| caller.role == Role::Log) {
                 refuse(reason);
@@ -76,6 +84,17 @@ pub async fn claim_store(member: &Member, table: &impl Table) {
             Life::Listens | Life::None => return,
         }
     }
+}
+
+/// Whether the callers are those of a recovery from the bucket alone: enough new log nodes to serve, and no disk that may
+/// know of a commit. `--take-over-store` can't show that by itself, since it may be left from an earlier recovery.
+pub fn is_new_fleet(known: &[NodeState], callers: &[NodeInfo]) -> bool {
+    let is_old = |caller: &NodeInfo| {
+        matches!(caller.role, Role::Log | Role::Compute | Role::Page)
+            && known.iter().any(|node| node.info.disk == caller.disk)
+    };
+    let logs = callers.iter().filter(|caller| caller.role == Role::Log);
+    !callers.iter().any(is_old) && BTreeSet::from_iter(logs.map(|it| &it.machine)).len() >= 3
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -18,10 +18,10 @@ use tidewell_catalog_state::backup::{
 use tidewell_catalog_state::{Op, apply, read, terms};
 use tidewell_core::{DatabaseId, Generation, Position, Term, Timestamp};
 use tidewell_wire::catalog::Command;
-use tidewell_wire::fleet::{NodeState, Progress, Role};
+use tidewell_wire::fleet::{NodeInfo, NodeState, Progress, Role};
 use tidewell_wire::names::READ_LEASE;
 use tidewell_wire::notes::Mark;
-use tidewell_wire::rebuild::{OldTokens, RebuildReport, SALT_MAX};
+use tidewell_wire::rebuild::{OldTokens, RebuildReport, SALT_MAX, next_rebuild_number};
 use tidewell_wire::row::{Pin, Row};
 use tidewell_wire::trash::Trashed;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -71,7 +71,9 @@ pub async fn from(member: &Member, keys: &[String]) -> anyhow::Result<u64> {
         true => Some(OldTokens::Revoke),
         false => (doubts.is_empty() && !hold::hold(&table).suspends_tokens).then_some(OldTokens::Keep),
     };
-    hold::record_report(&mut table, RebuildReport { era, at: Timestamp::now(), tokens, doubted_end, lines });
+    let at = Timestamp::now();
+    let number = next_rebuild_number(hold::rebuild_number(&table).max(era), at, rand::random());
+    hold::record_report(&mut table, RebuildReport { number, at, tokens, doubted_end, lines });
     if !doubts.is_empty() || !findings.is_empty() {
         // A replica that is cut off may show what is lost, or take a token that is suspended. The margin is for its clock.
         sleep_until(fenced_at + READ_LEASE.mul_f32(1.02)).await;
@@ -289,8 +291,10 @@ impl Rebuild<'_> {
             }
             // If it knows that head to be recorded, it will delete what the chosen one needs.
             for node in &census.silent_page_servers {
-                while census::rows_of(self.member, node).await.is_none() {
-                    tracing::warn!(node = %node.name, "the rebuild waits for this page server. If its machine is off, start every catalog member with --rebuild-without and its name");
+                while census.rows_of(self.member, node).await.is_none() {
+                    let gate = &self.member.gate;
+                    let word = gate.waivers.words_for(&gate.store, &[&node.name]).await;
+                    tracing::warn!(node = %node.name, "the rebuild waits for this page server. If its machine is off, start every catalog member with --rebuild-without {word}");
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -315,7 +319,7 @@ impl Rebuild<'_> {
     }
 
     /// Adds the nodes that the backup lacks. Those that are given up have [left](read::has_left), so that nothing waits for them again.
-    /// No compute or page server is alive until it has started again.
+    /// No compute or page server is alive until it has started again. A fleet that is replaced is retired, or its zones would bind.
     fn record_nodes(&mut self, census: &Census, backed_up: &[NodeState]) {
         let is_new = |name| backed_up.iter().all(|node| node.info.name != name);
         for info in &census.departed {
@@ -336,6 +340,16 @@ impl Rebuild<'_> {
             let drain = Command::Drain { node: info.name.clone(), seen: u64::MAX, draining: true };
             apply(&mut self.table, self.now, Op::Left(info.clone()));
             apply(&mut self.table, self.now, drain.into());
+        }
+        let callers = self.member.callers.of(read::cluster(&self.table));
+        let is_gone = |old: &&NodeInfo| {
+            (census.replaces_fleet || census.is_retired_since(&old.name))
+                && callers.iter().all(|it| it.name != old.name)
+        };
+        for info in backed_up.iter().map(|node| &node.info).filter(is_gone) {
+            let retire = Command::Retire { node: info.name.clone(), disk: info.disk };
+            apply(&mut self.table, self.now, Op::Node { info: info.clone(), alive: false });
+            apply(&mut self.table, self.now, retire.into());
         }
     }
 

@@ -17,7 +17,7 @@ use tidewell_layer_writer::{Candidate, Packs, borrowed_by, is_undercut, makes_ev
 use tidewell_wire::rebuild::{Need, lineage};
 use tidewell_wire::row::{self, Rewind, Row};
 
-use super::census::{Census, is_given_up};
+use super::census::Census;
 use super::listing::Objects;
 use super::read::Trace;
 use crate::member::Member;
@@ -281,7 +281,7 @@ async fn follow(member: &Member, census: &Census, subject: &Subject<'_>) -> Resu
     if holdings.is_stranded(row, tip, is_read) {
         let unread = row.segments.iter().flat_map(|segment| &segment.members).filter(|held| !is_read(held));
         salvage.awaits =
-            unread.map(|held| held.node.clone()).filter(|node| !is_given_up(member, node)).collect();
+            unread.map(|held| held.node.clone()).filter(|node| !census.is_given_up(member, node)).collect();
         // Only an operator gives up the commits that a stopped database waits for.
         salvage.is_cut_short = salvage.awaits.is_empty() && row.extras.lost.is_none();
     }

@@ -85,7 +85,7 @@ async fn may_be_copies(gate: &Gate) -> bool {
 /// Due before a catalog that is behind writes to the backup. It never returns if nothing but disks has moved here, and some
 /// catalog has used the store since what they have `decided`. Once the catalog has served from here, that was this one.
 pub(super) async fn wait_if_outrun(member: &Member, decided: Progress) {
-    if member.has_served() || member.options.take_over_store || !may_be_copies(&member.gate).await {
+    if member.gate.has_served() || member.options.take_over_store || !may_be_copies(&member.gate).await {
         return;
     }
     let next = Progress { index: decided.index + 1, ..decided };

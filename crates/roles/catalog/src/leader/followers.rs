@@ -67,7 +67,7 @@ impl Leader {
                     continue;
                 }
             }
-            return Ok(News { era: self.era, changed, mark, changes_from, deletions });
+            return Ok(News { era: self.rebuild_number, changed, mark, changes_from, deletions });
         }
     }
 

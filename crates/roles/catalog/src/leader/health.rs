@@ -237,6 +237,8 @@ impl Leader {
                 && answering.get(name) == Some(incarnation);
             let is_hampered = peer.measure > Some(Measure::PassedOver);
             let is_unrepaired = unrepaired.contains(name) || *role == Role::Log && !peer.judged;
+            // Until its rows are reviewed, the list lacks the log nodes that they wait for.
+            let is_unreviewed = *role == Role::Compute && desk.scans.iter().any(|scan| scan.has(name));
             // To stop this member before it has handed over would cost an election.
             let still_leads = peer.state.draining && *name == self.member.node.info.name;
             NodeReport {
@@ -244,7 +246,7 @@ impl Leader {
                 vitals: Vitals { databases: peer.databases().max(still_leads.into()), ..peer.vitals.clone() },
                 changed: peer.changed,
                 healthy: present && !is_unrepaired && !is_hampered && !peer.vitals.is_unsound,
-                is_unrepaired,
+                is_unrepaired: is_unrepaired || is_unreviewed,
                 is_awaited: awaited.contains(name) && !peer.state.alive,
                 is_given_up: peer.is_given_up && !unreviewed.contains(name),
                 links: links.remove(name).unwrap_or_default(),

@@ -62,6 +62,8 @@ use crate::{backup, identity};
 pub struct Leader {
     pub member: Arc<Member>,
     pub era: u64,
+    /// What followers and tiers know this era by.
+    pub rebuild_number: u64,
     /// Each of these three is locked before the state is read, and never while another is held.
     desk: Mutex<Desk>,
     recent: RwLock<recent::Recent>,
@@ -182,6 +184,7 @@ async fn lead(member: &Arc<Member>, slot: &Slot, term: u64) -> anyhow::Result<()
         Arc::new(Leader {
             member: member.clone(),
             era,
+            rebuild_number: tidewell_catalog_state::backup::hold::rebuild_number(table),
             desk: Mutex::new(desk),
             recent: recent::Recent::new(tokio::time::Instant::now()).into(),
             moves: RwLock::default(),

@@ -57,6 +57,12 @@ pub struct Scanning {
     reviewed: Option<FxHashSet<DatabaseId>>,
 }
 
+impl Scanning {
+    pub fn has(&self, node: &NodeName) -> bool {
+        self.waiting.contains(node) || self.present.as_ref() == Some(node)
+    }
+}
+
 impl Leader {
     /// `entry` must be at least as new as at the row's last review, or else a change in the inbox must follow.
     pub(super) fn review(&self, desk: &mut Desk, entry: &Entry) -> Vec<Chore> {

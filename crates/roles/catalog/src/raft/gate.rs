@@ -17,7 +17,6 @@ use openraft::storage::{RaftLogStorage, RaftStateMachine};
 use openraft::{RaftLogReader, StorageHelper};
 use parking_lot::Mutex;
 use tidewell_catalog_state::read;
-use tidewell_core::NodeName;
 use tidewell_node::{Node, refuse};
 use tidewell_store_client::Client;
 use tidewell_wire::fleet::Progress;
@@ -38,6 +37,7 @@ use crate::entries::{LogId, Membership, Seat, Types};
 use crate::marker;
 use crate::options::Options;
 use crate::raft::callers::Callers;
+use crate::waivers::Waivers;
 
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 const STORE_PATIENCE_MAX: Duration = Duration::from_secs(32);
@@ -54,8 +54,7 @@ pub struct Gate {
     pub directory: Directory,
     pub behind: Behind,
     pub callers: Callers,
-    /// The log nodes whose commits the operator has said to do without.
-    pub(super) rebuild_without: Vec<NodeName>,
+    pub waivers: Waivers,
     pub(super) pledges: Arc<Mutex<Pledges>>,
     pub stall: Stall,
     pub roll: Roll,
@@ -93,7 +92,7 @@ impl Gate {
             behind: Behind::load(&node.args.data_dir)?,
             store: node.args.store.connect(node.store_access()?)?,
             callers: Callers::default(),
-            rebuild_without: options.rebuild_without.clone(),
+            waivers: Waivers::new(options.rebuild_without.clone()),
             roll: Roll::new(options.give_up_after_ms.map(Duration::from_millis)),
             store_patience: Mutex::new(2 * ANSWER_TIME),
             suspected: Mutex::default(),
@@ -110,6 +109,11 @@ impl Gate {
             raft: OnceLock::new(),
             floor: Mutex::new(Some(None)),
         }))
+    }
+
+    /// Whether this process has seen the catalog serve.
+    pub fn has_served(&self) -> bool {
+        self.node.fleet().version != Default::default()
     }
 
     pub fn is_open(&self) -> bool {

@@ -40,7 +40,9 @@ pub fn present(gate: &Gate, role: Role) -> Vec<(NodeInfo, bool)> {
 }
 
 pub fn absence(gate: &Gate, node: &NodeInfo) -> Absence {
-    if gate.rebuild_without.contains(&node.name) || gate.stall.is_lost(node) {
+    // A node that has come back to a catalog that serves may have taken commits since the operator's word.
+    let is_back = || gate.has_served() && gate.callers.of(None).iter().any(|it| it.name == node.name);
+    if gate.waivers.cover(&node.name) && !is_back() || gate.stall.is_lost(node) {
         Absence::Lost
     } else if gate.roll.is_given_up(node.name.as_str()) {
         Absence::GivenUp

@@ -72,8 +72,12 @@ where
     let failed = Notify::new();
     let attempts = async {
         let started = Instant::now();
+        let mut turn = (claim.page_server(), started);
         loop {
             let (moved, server) = (until_moved(claim), claim.page_server());
+            if turn.0 != server {
+                turn = (server.clone(), Instant::now());
+            }
             let patience = (PATIENCE - REASON_TIME).saturating_sub(started.elapsed());
             let attempt = async {
                 match &server {
@@ -108,7 +112,7 @@ where
                 biased;
                 answer = attempt => if let Some(answer) = answer { return answer },
                 () = moved => {}
-                () = stand_in::until_replaced(claim, server.as_ref()) => {}
+                () = stand_in::until_replaced(claim, server.as_ref(), turn.1) => {}
             }
         }
     };

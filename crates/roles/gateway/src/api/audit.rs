@@ -175,11 +175,12 @@ impl Gateway {
         // A call on nodes may be what mends the catalog or the notes, and a fleeting one is how an operator sheds load in an
         // outage. So neither fails for its record, or waits long.
         let is_relief = |entry: &AuditEntry| cost.is_none() || notes_fleeting && entry.is_fleeting();
-        if let Some(entry) = begun.last().filter(|it| is_relief(it) && response.status().is_success())
-            && let Ok(Ok(())) =
-                timeout(RECORD_PATIENCE, Box::pin(self.record_durably(entry.clone(), kind))).await
-        {
-            begun.pop();
+        if let Some(entry) = begun.last().filter(|it| is_relief(it) && response.status().is_success()) {
+            match timeout(RECORD_PATIENCE, Box::pin(self.record_durably(entry.clone(), kind))).await {
+                Ok(Ok(())) => drop(begun.pop()),
+                _ if cost.is_none() => drop(tokio::spawn(self.clone().record_later(entry.clone(), kind))),
+                _ => {}
+            }
         }
         Ok(response)
     }

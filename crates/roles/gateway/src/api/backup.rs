@@ -2,6 +2,7 @@
 //!
 //! Log nodes keep a new database's row while the backup can't, so that creations ride out an outage of the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -13,7 +14,7 @@ use tidewell_wire::notes::{Fact, Note};
 use tidewell_wire::rebuild::{AwaitBackup, ReadBackup, ReadEra};
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -23,6 +24,7 @@ use crate::gateway::Gateway;
 pub(super) const IDLE_WAITS_MAX: u32 = 2;
 /// Only a longer wait asks how far the backup has come.
 const USUAL_WAIT_MAX: Duration = Duration::from_millis(500);
+const LATE_RECORD_TIME_MAX: Duration = Duration::from_secs(3600);
 
 tokio::task_local! {
     /// The audit entries of the call that this task works for, which have no status yet.
@@ -64,6 +66,16 @@ impl Gateway {
             require_saved(self.await_backup(era, IDLE_WAITS_MAX).await)?;
         }
         Ok(())
+    }
+
+    /// Goes on trying for a call that was answered without its record, since the log nodes may be back before the store.
+    pub(super) async fn record_later(self: Arc<Self>, entry: AuditEntry, kind: CallKind) {
+        let insist = async {
+            while self.record_durably(entry.clone(), kind).await.is_err() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        timeout(LATE_RECORD_TIME_MAX, insist).await.ok();
     }
 
     /// As [`AwaitBackup`], but goes on while the backup moves, and waits for no change that is made meanwhile.

@@ -1,6 +1,7 @@
 //! The fleet, for operators.
 
 pub(super) mod missing;
+mod witnesses;
 mod zones;
 
 use axum::Json;
@@ -33,6 +34,8 @@ pub struct NodeList {
     zone_risks: Vec<ZoneRisk>,
     /// Every commit that isn't uploaded is in two zones, and so will every later one be. Null if the catalog can't say now.
     zones_bind: Option<bool>,
+    /// Why a loss of commits could go unreported with this layout of machines. Null if that would take three bad disks.
+    witness_risk: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -167,6 +170,7 @@ pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeLis
     let roll = gateway.roll().await?;
     let (catalog_serves, waiting) = (roll.standstill.is_none(), roll.waiting());
     let zone_risks = zones::risks(roll.nodes.iter().map(|node| &node.state));
+    let witness_risk = witnesses::risk(roll.nodes.iter().map(|node| &node.state));
     let has_zones = log_zones_min(roll.nodes.iter().map(|node| &node.state)) > 0;
     let zones_bind = if !catalog_serves {
         None
@@ -175,7 +179,14 @@ pub async fn list_nodes(State(gateway): Shared, _: Admin) -> Result<Json<NodeLis
     } else {
         Some(false)
     };
-    Ok(Json(NodeList { nodes: listed(roll.nodes), catalog_serves, waiting, zone_risks, zones_bind }))
+    Ok(Json(NodeList {
+        nodes: listed(roll.nodes),
+        catalog_serves,
+        waiting,
+        zone_risks,
+        zones_bind,
+        witness_risk,
+    }))
 }
 
 /// Start moving a node's work away

@@ -15,7 +15,7 @@ use crate::gateway::Gateway;
 
 #[derive(Serialize, ToSchema)]
 pub struct Rebuild {
-    /// It rises with each rebuild.
+    /// It rises with each rebuild, and no other recovery has it.
     number: u64,
     #[schema(format = DateTime)]
     rebuilt_at: String,
@@ -29,7 +29,7 @@ pub struct Rebuild {
 impl From<(RebuildReport, Hold)> for Rebuild {
     fn from((report, hold): (RebuildReport, Hold)) -> Self {
         Self {
-            number: report.era,
+            number: report.number,
             rebuilt_at: rfc3339(report.at),
             tokens_suspended: hold.suspends_tokens,
             deletion_held: hold.keeps_objects,
@@ -83,7 +83,7 @@ pub async fn accept_rebuild(
     });
     let (report, hold) = latest(&gateway).await?;
     let acceptance =
-        Acceptance { era: number.unwrap_or(report.era), tokens, allows_deletion: allow_deletion };
+        Acceptance { number: number.unwrap_or(report.number), tokens, allows_deletion: allow_deletion };
     if let Some(reason) = objection(acceptance, &report, &hold) {
         return Err(Failure::conflict("CONFLICT", reason));
     }
@@ -111,7 +111,7 @@ async fn latest(gateway: &Gateway) -> Result<(RebuildReport, Hold)> {
 
 fn objection(acceptance: Acceptance, report: &RebuildReport, hold: &Hold) -> Option<String> {
     let reason = match acceptance.tokens {
-        _ if acceptance.era != report.era => format!("the latest rebuild is number {}: read its report", report.era),
+        _ if acceptance.number != report.number => format!("the latest rebuild is number {}: read its report", report.number),
         Some(OldTokens::Keep) if report.tokens == Some(OldTokens::Revoke) => {
             "the rebuild or its acceptance has revoked the tokens: make new ones".into()
         }

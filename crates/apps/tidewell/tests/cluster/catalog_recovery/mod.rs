@@ -4,6 +4,7 @@ mod backlogs;
 mod branches;
 mod damaged_backups;
 mod damaged_logs;
+mod drills;
 mod former_members;
 mod headless_take_overs;
 mod heads;

@@ -30,6 +30,12 @@ impl Census {
         later.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Whether a roster shows that the operator has retired the disk that is awaited under this name.
+    pub fn is_retired_since(&self, name: &NodeName) -> bool {
+        let known = self.roster.0.get(name).zip(self.nodes.get(name));
+        known.is_some_and(|(listed, node)| listed.state.retired_disks.contains(&node.disk))
+    }
+
     /// Whether that process is on a retired disk, and so must not stand in for its replacement.
     pub(super) fn is_replaced_elsewhere(&self, table: &impl Table, caller: &NodeInfo) -> bool {
         let recorded = read::node(table, &caller.name).map(|record| record.state);

@@ -31,6 +31,10 @@ pub(super) struct Roll {
     pub standstill: Option<Standstill>,
 }
 
+fn is_heard(node: &NodeReport) -> bool {
+    node.state.alive && node.vitals.versions.is_some()
+}
+
 impl Roll {
     pub fn waiting(&self) -> Option<String> {
         if let Some(standstill) = &self.standstill {
@@ -52,14 +56,17 @@ impl Roll {
         self.keepers().filter(|node| !node.state.alive).map(|node| node.state.info.name.clone()).collect()
     }
 
-    /// Whether the leader has heard from each log node, or has given it up. It must also have judged each compute, since a
-    /// database waits for log nodes only once its compute is known to be gone.
-    fn is_settled(&self) -> bool {
-        let is_heard = |node: &NodeReport| node.state.alive && node.vitals.versions.is_some();
-        let mut logs = self.keepers().filter(|node| node.state.info.role == Role::Log);
+    /// Whether the list shows every wait. A database waits for log nodes only once its compute is known to be gone, and the
+    /// leader has reviewed its row.
+    fn has_every_wait(&self) -> bool {
         let mut computes = self.nodes.iter().filter(|node| node.state.info.role == Role::Compute);
-        logs.all(|node| node.is_given_up || is_heard(node))
-            && computes.all(|node| !node.state.alive || is_heard(node))
+        computes.all(|node| (!node.state.alive || is_heard(node)) && !node.is_unrepaired)
+    }
+
+    /// Whether the leader has also heard from each log node, or has given it up.
+    fn is_settled(&self) -> bool {
+        let mut logs = self.keepers().filter(|node| node.state.info.role == Role::Log);
+        logs.all(|node| node.is_given_up || is_heard(node)) && self.has_every_wait()
     }
 }
 
@@ -94,7 +101,7 @@ impl Gateway {
 
     /// Repeats the word until it has had its effect, and gives the list as it is then.
     async fn go_on(&self, mut roll: Roll) -> Roll {
-        let (mut waiting, mut since) = (roll.waiting(), Instant::now());
+        let (mut waiting, mut since, silent) = (roll.waiting(), Instant::now(), roll.silent());
         loop {
             self.node.catalog.unstall(Some(Word::GiveUp(roll.silent().into_iter().collect()))).await;
             sleep(LOOK_EVERY).await;
@@ -103,7 +110,10 @@ impl Gateway {
             if waiting != roll.waiting() {
                 (waiting, since) = (roll.waiting(), Instant::now());
             }
-            if waiting.is_none() && roll.is_settled() || since.elapsed() >= WORD_TIME {
+            let is_final = waiting.is_some() || roll.has_every_wait();
+            // A member that runs is listed as down until it has caught up with the new leader.
+            let is_done = waiting.is_none() && roll.is_settled() && roll.silent().is_subset(&silent);
+            if is_done || is_final && since.elapsed() >= WORD_TIME {
                 return roll;
             }
         }
@@ -126,7 +136,8 @@ pub async fn go_on(State(gateway): Shared, _: Admin) -> Result<Json<GoneOn>> {
     let roll = gateway.roll().await?;
     let silent = roll.silent();
     let roll = timeout(GO_ON_TIME_MAX, gateway.go_on(roll)).await.map_err(|_| {
-        let message = "the silent nodes are given up, but the catalog doesn't answer yet";
+        let message =
+            "the silent nodes are given up, but the catalog can't say yet whether anything still waits";
         Failure::new(StatusCode::INTERNAL_SERVER_ERROR, code::OUTCOME_UNKNOWN, message)
     })?;
     // A new leader lists a member as it last was, until it has heard from it or has waited for it.
