@@ -6,7 +6,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../d
 - [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
 - [A writer commits above a hole](bug-commits-above-a-hole.md)
 - [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
-- [A copy of a past position takes damage that an export has found (open)](bug-copy-takes-damage-that-an-export-has-found.md)
 - [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
 - [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
 - [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)

@@ -29,4 +29,4 @@ Two earlier fixes had left these cases.
 **Tests.** `a_large_transaction_of_several_requests_outlasts_one_hung_upload` and `records_go_up_while_a_sweeps_listing_hangs` failed before the fixes. Two older scenes hung one request to reach a refusal or the gateway's second try. They now hang its second copy too, with their limits unchanged.
 
 **The second reading.** The argument holds. A sweep deletes only objects of earlier generations and unpinned uploads, by a head and pins that are newer than its listing.
-If another head has been recorded meanwhile, the listing lacks that head's key, and the sweep deletes no stray at all. So a database that records a head during every listing is swept only once it goes quiet. That costs storage and no data.
+If another head has been recorded meanwhile, the listing lacks that head's key, and the sweep deletes no stray at all. So a database that records a head during every listing is swept only once it goes quiet. That cost storage and no data, and [has been fixed](bug-busy-database-is-never-swept.md).

@@ -12,6 +12,8 @@ Reading each block whole before a commit was the other way. It would add a round
 
 ## Slots and interior pages
 
+[One rule](../../decisions/storage/checking-under-commits.md) has since replaced this check's exceptions.
+
 That fix left a garbled slot or interior page hidden by an outline that was made before the damage. 0.3.0 had no such copy of an idle database, and refused the commit. [A tester](../../measurements/storage-tested.md) lost 9 of 37 commits that way.
 
 **Fix.** Before a settled head is recorded, the page server reads from the store itself each cached block under the wake's commits. Those are the groups of the pages in its records, and the groups that its checkpoints have changed.

@@ -124,6 +124,7 @@ async fn run(options: Options) -> Result<()> {
         lesson: None,
         scratch: &scratch,
         is_past_0_3: true,
+        is_past_0_4: true,
     };
     let upload = async |depth| timeline.upload(plan(depth)).await.map(|head| timeline.recorded(head));
     let (mut mb, mut counted_from, mut last) = (0.0, None, (0.0, spent(&store)?));

@@ -18,7 +18,7 @@ const PART_BYTES: u32 = 1 << 20;
 const OVERHEAD_BYTES: usize = 64;
 
 /// Where a block is, whoever owns it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BlockId(u64, u32);
 
 impl From<Extent> for BlockId {

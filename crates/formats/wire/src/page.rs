@@ -165,6 +165,26 @@ impl Vouch {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VouchForHeads(pub DatabaseId);
 
+/// Answers once the blocks under the commits up to an uploaded position have been read from the store, with the suspects that
+/// the database has then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckCommits {
+    pub database: DatabaseId,
+    pub position: Position,
+}
+
+/// A page server has found that the store has lost or garbled one object of this database, which branches may share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundDamage {
+    pub owner: DatabaseId,
+    pub suspects: std::collections::BTreeSet<tidewell_core::Suspect>,
+}
+
+impl Notice for FoundDamage {
+    const METHOD: u16 = 0x0377;
+    const CALLERS: Callers = callers!([Page]);
+}
+
 /// The page count at a position, which a take-over and a replica start from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
@@ -280,6 +300,7 @@ crate::calls! {
     0x0330: RoomForWakes => WakeRoom, from [Gateway];
     0x032c: Vouch => Result<(), PageError>, from [Compute];
     0x0375: VouchForHeads => Result<(), PageError>, from [Compute];
+    0x0376: CheckCommits => Result<Vec<tidewell_core::Suspect>, PageError>, from [Gateway];
     0x0322: EndWake => (), from [Compute];
     0x032a: ReadPlaybook => Bytes, from [Compute];
     0x0300: Prepare => (), from [Compute];

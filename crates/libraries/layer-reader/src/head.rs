@@ -9,8 +9,8 @@ use tidewell_core::{
     DatabaseId, Format, FormatError, HeadRef, ObjectRef, PageSize, Position, Record, Timestamp, checksum,
 };
 use tidewell_layer_format::{
-    Chunk, Epoch, Error, Extent, Ledger, LogPart, Manifest, ObjectId, Point, Records, Result, Root, Volume,
-    in_object, word,
+    Chunk, Epoch, Error, Extent, Ledger, LogPart, Manifest, ObjectId, Point, Records, Result, Root,
+    SEAL_BYTES, Volume, in_object, word,
 };
 
 use crate::head_bytes::HeadBytes;
@@ -141,7 +141,15 @@ impl Shelf {
     }
 
     async fn ledger(&self, extent: Extent) -> Result<Arc<Ledger>> {
-        load_piece(extent, &self.store, self.database, |bytes| Ledger::decode(&bytes)).await
+        let decode = |bytes: Bytes| Ok(Ledger::decode_first(&bytes)?.0);
+        let damage = match load_piece(extent, &self.store, self.database, decode).await {
+            Err(damage @ Error::Damaged { .. }) => damage,
+            outcome => return outcome,
+        };
+        // It may be stored twice, and each copy has a checksum of its own.
+        let sealed = Box::pin(self.store.get_range(&extent.key(self.database), extent.range())).await?;
+        let mut copies = sealed.chunks_exact((sealed.len().saturating_sub(SEAL_BYTES) / 2).max(1)).take(2);
+        copies.find_map(|copy| Ledger::decode(copy).ok()).map(Arc::new).ok_or(damage)
     }
 
     /// An epoch's spans, up to its last point that passes a test which its start and all earlier points pass.

@@ -41,7 +41,7 @@ pub use changes::{changed_pages, past_commits, trace_stream};
 pub use fill::Siblings;
 pub use head::{Head, Shelf};
 pub use holdings::{Holdings, Lack};
-pub use reader::{Reader, Recalled, Snapshot, WholeSnapshot};
+pub use reader::{Changed, Reader, Recalled, Snapshot, WholeSnapshot};
 pub use scheduler::Load;
 pub use store::group_room::GroupRoom;
 pub use store::pieces::{CacheKey, fetch_many};

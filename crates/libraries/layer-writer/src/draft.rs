@@ -41,6 +41,8 @@ pub(crate) struct Draft {
     images_surveyed: u64,
     pub hot_set: Option<HotSet>,
     pub term: Option<Term>,
+    /// Whether every reader knows a ledger that is stored twice.
+    pub may_repeat_ledger: bool,
     /// Volumes and a hot set, each an object of its own, not yet uploaded.
     apart: Vec<(ObjectId, Bytes)>,
     /// The same for chunks too large for the head. They pass the tier by, since this server has their records in memory.
@@ -63,6 +65,7 @@ impl Draft {
             images_surveyed: 0,
             hot_set: None,
             term: Some(Term(0)),
+            may_repeat_ledger: false,
             apart: Vec::new(),
             large_chunks: Vec::new(),
             inline_chunks: Vec::new(),
@@ -229,7 +232,9 @@ impl Draft {
         self.apart
             .extend(self.ledger.bind(id, entries_min, &used, floor, retention).map(|volume| (id, volume)));
 
-        let ledger = self.ledger.encode();
+        // Nothing else leads to the rows that a restore has left behind.
+        let is_repeated = self.may_repeat_ledger && self.ledger.epochs().any(Epoch::has_pointers);
+        let ledger = self.ledger.encode().repeat(if is_repeated { 2 } else { 1 });
         let ledger_length = Extent::sealed_length(&ledger);
         let root = Arc::new(Root {
             author: database,

@@ -112,7 +112,8 @@ pub async fn copy_to(head: &Head, position: Position, target: DatabaseId) -> Res
     let heads = heads.into_iter().filter(|_| !new_head).map(|id| (id, None));
     let copies = copy_objects(store, *database, heads.chain(packs_of(&snapshot.outline)).collect(), target);
     let confirmed = confirm_packs(store, *database, &snapshot.outline, WORD_LASTS);
-    let copies = async { tokio::try_join!(copies, confirmed) };
+    let copies =
+        async { tokio::try_join!(copies, confirmed, confirm_history(head, epoch, &snapshot.outline)) };
     if new_head {
         let fork = fork(head, epoch, position, target, (signposts, hot_set), |_| None);
         return Ok(tokio::try_join!(fork, copies)?.0.0);
@@ -233,11 +234,12 @@ pub async fn branch(head: &Head, position: Position, child: DatabaseId) -> Resul
     }
     let snapshot = head.shelf.lazy_reader(epoch.snapshot).await?.snapshot;
     let aids = aids_at(head, position, &snapshot.outline);
-    let (made, confirmed) = tokio::join!(
+    let (made, confirmed, unmarked) = tokio::join!(
         fork(head, epoch, position, child, aids, |owner| owner.or(Some(*parent))),
-        confirm_packs(store, *parent, &snapshot.outline, WORD_LASTS)
+        confirm_packs(store, *parent, &snapshot.outline, WORD_LASTS),
+        confirm_history(head, epoch, &snapshot.outline)
     );
-    confirmed.and(made)
+    confirmed.and(unmarked).and(made)
 }
 
 /// Fails if a position needs an object in which one of these pieces still fails its seal.
@@ -259,6 +261,22 @@ pub async fn confirm_pieces(head: &Head, position: Position, suspects: &[Suspect
         }
     }
     Ok(())
+}
+
+/// Fails for known damage in those of an epoch's packs that only history has. The row names that of the others.
+async fn confirm_history(head: &Head, epoch: &Epoch, outline: &Outline) -> Result<()> {
+    let Shelf { store, database, .. } = &head.shelf;
+    if epoch.snapshot == head.root.epoch.snapshot {
+        return Ok(());
+    }
+    let present = match head.shelf.lazy_reader(head.root.epoch.snapshot).await {
+        Err(error) if error.is_damage() => BTreeSet::new(),
+        reader => reader?.snapshot.outline.packs.iter().map(|pack| pack.id).collect(),
+    };
+    let past = outline.packs.iter().filter(|pack| !present.contains(&pack.id));
+    let past = Vec::from_iter(past.map(|pack| Object::new(pack.owner.unwrap_or(*database), pack.id)));
+    let questions = stream::iter(past).map(|pack| store.confirm_marked(pack));
+    questions.buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await
 }
 
 /// Fails unless the store has each pack of a snapshot of this database.

@@ -83,8 +83,10 @@ pub async fn with_signposts(
     images_written: u64,
     generation: Generation,
     retention: &Retention,
+    is_past_0_4: bool,
 ) -> Result<Head> {
     let mut draft = Draft::after(head, generation, Timestamp(0)).await?;
+    draft.may_repeat_ledger = is_past_0_4;
     draft.restate(head.shelf.snapshot(head.root.epoch.snapshot).await?);
     draft.gather_log().await?;
     draft.signpost(signposts, images_written);

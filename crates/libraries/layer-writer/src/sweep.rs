@@ -62,11 +62,17 @@ impl Listing {
         pins: &[PinId],
         now: Timestamp,
     ) -> Result<usize> {
+        // A head that was recorded during the listing isn't in it.
+        let is_lost = match head.map(|head| &head.reference.object.key).filter(|key| !self.keys.contains(key))
+        {
+            Some(key) => self.store.length(key).await.is_err(),
+            None => false,
+        };
         let ledger = match OptionFuture::from(head.map(Head::whole_ledger)).await.transpose() {
             // Any object may be one that the damaged part lists.
             Err(error) if error.is_damage() => None,
             // The head came from a cache. The store has lost it, and older objects may be all that is left.
-            _ if head.is_some_and(|head| !self.keys.contains(&head.reference.object.key)) => None,
+            _ if is_lost => None,
             ledger => Some(ledger?),
         };
         let named = match (head, &ledger) {

@@ -96,6 +96,8 @@ struct State {
     terms: BTreeMap<Position, Term>,
     /// Large transactions and restores up to here are in the head's log, or go up with the records.
     logged_pointer: Position,
+    /// The last large transaction whose copy into the log has met damage.
+    uncopied: Position,
     /// The last checkpoint has met damage.
     is_thwarted: bool,
     /// Damage has been found in one of its snapshots or spans.

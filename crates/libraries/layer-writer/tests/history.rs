@@ -80,6 +80,7 @@ impl Story {
             lesson: None,
             scratch,
             is_past_0_3: self.is_past_0_3,
+            is_past_0_4: self.is_past_0_3,
         };
         self.timeline.recorded(self.timeline.upload(upload).await.unwrap());
     }
@@ -268,9 +269,7 @@ async fn a_head_that_only_a_cache_has_condemns_no_stray() {
     }
 }
 
-/// An open bug.
 #[tokio::test]
-#[should_panic(expected = "uploads stop at it")]
 async fn uploads_get_past_a_large_transaction_whose_own_pack_is_lost() {
     let (story, pin) = (Story::begin(128).await, PinId(1));
     let mut writer = LargeWriter::new(&story.store, DATABASE, pin, PageSize::DEFAULT);
@@ -279,4 +278,17 @@ async fn uploads_get_past_a_large_transaction_whose_own_pack_is_lost() {
     story.commit(Body::Stored { manifest: writer.finish().await.unwrap(), pin }).await;
     story.store.delete(story.store.list(&format!("db/{DATABASE}/")).await.unwrap()).await.unwrap();
     story.timeline.log_pointer(Generation(1)).await.expect("uploads stop at it");
+}
+
+#[tokio::test]
+async fn a_sweep_deletes_strays_though_a_head_was_recorded_during_its_listing() {
+    let story = Story::begin(128).await;
+    let stray = tidewell_layer_format::ObjectId::new(Generation(0)).key(DATABASE);
+    story.store.put(&stray, image(0)).await.unwrap();
+    let listing = Listing::take(&story.store, DATABASE).await.unwrap();
+    story.fill(1).await;
+    story.upload(Depth::Checkpoint).await;
+    let head = story.timeline.head();
+    assert_eq!(listing.sweep(head.as_ref(), Generation(0)..Generation(1), &[], story.now).await.unwrap(), 1);
+    assert!(story.store.length(&stray).await.is_err());
 }

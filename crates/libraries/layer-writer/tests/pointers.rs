@@ -80,6 +80,7 @@ impl Story {
             lesson: None,
             scratch,
             is_past_0_3: true,
+            is_past_0_4: true,
         };
         match self.timeline.upload(upload).await {
             Ok(head) => _ = self.timeline.recorded(head),
@@ -244,7 +245,7 @@ async fn branches_and_copies_start_from_a_restore_that_has_no_checkpoint() {
 
 #[tokio::test]
 async fn so_do_they_from_an_upload_that_was_put_back_though_their_manifest_has_parts() {
-    let options = StoreOptions { manifest_bytes_max: 1, ..StoreOptions::default() };
+    let options = StoreOptions { manifest_bytes_max: 1024, ..StoreOptions::default() };
     let store = Store::new(Arc::new(InMemory::new()), options);
     let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
     let (rng, pages) = (StdRng::seed_from_u64(1), Vec::new());
@@ -274,4 +275,23 @@ async fn so_do_they_from_an_upload_that_was_put_back_though_their_manifest_has_p
         let pages = head.view(position).await.unwrap().read_all((1..=PAGES).map(PageNo).collect()).await;
         assert!(pages.unwrap() == story.pages);
     }
+}
+
+/// An open bug.
+#[tokio::test]
+#[should_panic(expected = "it can't become idle")]
+async fn a_head_settles_beside_a_lost_block_that_its_checkpoint_would_merge() {
+    let store = Store::in_memory();
+    let timeline = Timeline::open(&store, DATABASE, SIZE, None).await.unwrap();
+    let (rng, pages) = (StdRng::seed_from_u64(1), Vec::new());
+    let mut story = Story { store: store.clone(), timeline, rng, pages, shape: None };
+    let images = (1..=PAGES).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    story.write(images).await;
+    assert!(story.checkpoint().await);
+    let reader = story.timeline.view(Position(1)..=Position(1)).await.unwrap().reader;
+    store.delete(vec![block(&reader).key(DATABASE)]).await.unwrap();
+    store.evict(DATABASE);
+    let most = (128..HURT).map(|page| (page, story.noise(SIZE.bytes()))).collect();
+    story.write(most).await;
+    assert!(story.upload(Depth::Settle).await, "it can't become idle");
 }

@@ -87,6 +87,7 @@ async fn rehearse(
         lesson: None,
         scratch: &server.node.args.data_dir,
         is_past_0_3: server.node.versions().may_use(Version::RELEASE_0_4),
+        is_past_0_4: server.node.versions().may_use(Version::RELEASE_0_5),
     };
     match Box::pin(timeline.rehearse_restore(position, upload, reads, &suspects::all(&database))).await {
         Ok(point) => Ok(point),

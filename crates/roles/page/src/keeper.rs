@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::failure::{RETRY_PAUSE, chore_error};
 use crate::schedule::{self, Chore, Standing};
 use crate::station::{Event, Station, Terms};
+use crate::vouching::Seals;
 
 /// How long a chore's reads may keep records waiting.
 const READS_TIME_MAX: Duration = Duration::from_secs(3);
@@ -38,22 +39,13 @@ pub struct Keeper<'a> {
     station: &'a Station,
     timeline: &'a Timeline,
     generation: Generation,
-    /// Earlier wakes have covered the commits up to here.
-    covered: Position,
     /// A sweep's listing, which goes on while other chores are done.
     listing: tokio::sync::Mutex<Option<AbortOnDropHandle<Result<Listing, Error>>>>,
 }
 
 impl<'a> Keeper<'a> {
     pub fn new(station: &'a Station, timeline: &'a Timeline) -> Self {
-        let covered = timeline.head().filter(Head::is_settled).map(|head| head.reference.position);
-        Self {
-            station,
-            timeline,
-            generation: station.row().generation,
-            covered: covered.unwrap_or_default(),
-            listing: None.into(),
-        }
+        Self { station, timeline, generation: station.row().generation, listing: None.into() }
     }
 
     fn standing(&self, row: &Row) -> Standing {
@@ -116,6 +108,11 @@ impl<'a> Keeper<'a> {
             }
             failures = if failure.is_some() { failures.saturating_add(1) } else { 0 };
             station.report(Event::ChoreEnded { failure, failures });
+            if station.demands().checkpoint_after.is_some() {
+                // No head settles while damage stops checkpoints, and there may be more of it.
+                let late = self.until_records_wait(|| Some(station.row().uploaded()));
+                Box::pin(self.check_recorded_seals(late)).await.ok();
+            }
             if failures > 0 {
                 Box::pin(self.delete_strays()).await.ok();
                 // In an outage every database fails, and those that hold up nothing can wait longer.
@@ -175,7 +172,7 @@ impl<'a> Keeper<'a> {
     }
 
     fn plan<'b>(&'b self, depth: Depth, retention: &'b Retention, lesson: Option<Lesson>) -> Upload<'b> {
-        let Terms { scratch, shape, is_past_0_3, .. } = self.station.terms();
+        let Terms { scratch, shape, is_past_0_3, is_past_0_4, .. } = self.station.terms();
         let log_bytes_max = schedule::log_bytes_max(&self.timeline.backlog(), &self.station.demands());
         let lesson = lesson.map(Arc::new);
         Upload {
@@ -187,6 +184,7 @@ impl<'a> Keeper<'a> {
             lesson,
             scratch,
             is_past_0_3,
+            is_past_0_4,
         }
     }
 
@@ -281,14 +279,11 @@ impl<'a> Keeper<'a> {
             }
         };
 
-        let position = head.reference().position;
-        if head.is_settled() && self.covered < position && position == timeline.applied().position {
-            let (server, database) = (&station.server, &station.database);
-            tokio::select! {
-                biased;
-                () = Box::pin(crate::vouching::cover_blocks(server, database, timeline, (&head, self.covered))) => {}
-                () = self.until_records_wait(|| Some(position)) => {}
-            }
+        let checked = Box::pin(self.check_seals(&head)).await;
+        if station.database.verdict.covered.lock().position < head.reference().position {
+            // It then gets another upload, or a check by the next server that loads it.
+            head.is_rough |= checked.is_err();
+            head.due_by(HeadRef::DUE_AT_ONCE);
         }
 
         let now = Timestamp::now().0;
@@ -327,7 +322,38 @@ impl<'a> Keeper<'a> {
             station.apply(&Command::Unpin { database: row.id, pin }).await.ok();
         }
         station.learn(Some(answer));
-        Ok(())
+        Ok(checked?)
+    }
+
+    /// For a head that is about to be recorded. If no commit has come after it, its database may be quiet from now on.
+    async fn check_seals(&self, head: &Head) -> Result<(), Error> {
+        let Self { station, timeline, .. } = *self;
+        let seals = Seals { server: &station.server, database: &station.database, timeline, head };
+        let position = head.reference().position;
+        let check = async {
+            match head.is_settled() && position == timeline.applied().position {
+                true => seals.cover(position).await?,
+                false => seals.cover_dropped_copies().await?,
+            }
+            seals.renew_saved_copies().await
+        };
+        tokio::select! {
+            biased;
+            checked = check => checked,
+            () = self.until_records_wait(|| Some(position)) => Ok(()),
+        }
+    }
+
+    /// Gives whether the check ended before it was `late`.
+    async fn check_recorded_seals(&self, late: impl Future<Output = ()>) -> Result<bool, Error> {
+        let Self { station, timeline, .. } = *self;
+        let Some(head) = &timeline.head() else { return Ok(true) };
+        let seals = Seals { server: &station.server, database: &station.database, timeline, head };
+        tokio::select! {
+            biased;
+            checked = Box::pin(seals.cover(head.reference().position)) => checked.map(|()| true),
+            () = late => Ok(false),
+        }
     }
 
     /// Has a head recorded, and gives the row and the bytes of records that are now uploaded. The caller passes the
@@ -390,7 +416,9 @@ impl<'a> Keeper<'a> {
         survey: (Option<Signposts>, u64),
     ) -> anyhow::Result<()> {
         let (retention, premises) = self.retention(&self.pins().await?).await;
-        let mut head = with_signposts(head, survey.0, survey.1, row.generation, &retention).await?;
+        let is_past_0_4 = self.station.terms().is_past_0_4;
+        let mut head =
+            with_signposts(head, survey.0, survey.1, row.generation, &retention, is_past_0_4).await?;
         // The rest of the tidying is still to do.
         head.due_by(HeadRef::DUE_AT_ONCE);
         self.station.learn(Some(self.swap(row, head, premises).await?.0));
@@ -477,6 +505,9 @@ impl<'a> Keeper<'a> {
             }
         }
         if !timeline.backlog().settled || row.head.is_none() {
+            return Ok(());
+        }
+        if !self.check_recorded_seals(self.until_another_chore_is_due()).await? {
             return Ok(());
         }
         let (retention, premises) = self.retention(&pins).await;

@@ -29,6 +29,7 @@ pub struct Metrics {
     pub stopped_databases: Gauge,
     pub objects_deleted: Counter,
     pub objects_put_back: Counter,
+    pub checked_bytes: Counter,
     pub loads: RecentTimes,
     window_bytes: Gauge,
     in_flight_bytes: Gauge,
@@ -79,6 +80,8 @@ impl Metrics {
             ),
             objects_deleted: registry
                 .counter("page_objects_deleted", "Garbage and strays deleted from the store"),
+            checked_bytes: registry
+                .counter("page_checked_bytes", "Blocks under commits that were read again from the store"),
             objects_put_back: registry.counter(
                 "page_objects_put_back",
                 "Objects that the store lost, and got back from the disk tier",

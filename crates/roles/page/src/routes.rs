@@ -37,6 +37,11 @@ pub fn router(server: &Arc<Server>) -> Router {
         .call(handler(server, lessons::end_wake))
         .call(handler(server, purges::evict))
         .call(handler(server, vouching::vouch))
+        .call(handler(server, vouching::check_commits))
+        .notice({
+            let server = server.clone();
+            move |found, _| vouching::suspects::hear(&server, found)
+        })
         .call(handler(server, vouching::vouch_for_heads))
         .call(handler(server, playbooks::read))
         .notice({

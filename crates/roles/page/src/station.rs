@@ -48,6 +48,7 @@ pub struct Terms<'a> {
     pub last_look_ms: u64,
     /// As for an [`Upload`](tidewell_layer_writer::Upload).
     pub is_past_0_3: bool,
+    pub is_past_0_4: bool,
 }
 
 pub enum Event {
@@ -120,6 +121,7 @@ impl Station {
             awake_history_ms: AWAKE_HISTORY_MS,
             last_look_ms: options.last_look_ms(),
             is_past_0_3: node.versions().may_use(Version::RELEASE_0_4),
+            is_past_0_4: node.versions().may_use(Version::RELEASE_0_5),
         }
     }
 

@@ -1,12 +1,13 @@
 //! What is known of each database's stored objects: which ones its reads rely on, and which are lost or suspected.
 
 use quick_cache::sync::Cache;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewell_core::{DatabaseId, Suspect};
-use tidewell_layer_reader::{Object, Reliance, Store};
+use tidewell_core::{DatabaseId, Generation, HeadRef, Position, Suspect};
+use tidewell_layer_format::{Extent, ObjectId};
+use tidewell_layer_reader::{Head, Object, Reliance, Store};
 use tidewell_wire::page::{Doubt, PageError, Vouch};
 use tokio::sync::{Mutex, Notify, watch};
 
@@ -14,6 +15,7 @@ use tokio::sync::{Mutex, Notify, watch};
 pub const WORD_TIME: Duration = Vouch::WORD_TIME;
 const STAYS_KEPT: usize = 16_384;
 const LISTINGS_KEPT: usize = 256;
+const LOSSES_KEPT: usize = 1024;
 
 /// Objects and their lengths, with the time at which it was asked for.
 pub type Listing = (Instant, Arc<BTreeMap<Object, Option<u64>>>);
@@ -34,6 +36,8 @@ pub struct Vouching {
     earlier: Cache<DatabaseId, Stay>,
     /// Many branches may miss one pack, and an upload in parts must have its key to itself.
     pub rescue_turn: Mutex<()>,
+    /// When the other servers were last told of each lost object.
+    pub told: Cache<Object, Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -52,6 +56,40 @@ pub struct Verdict {
     /// Whether a look has had the store's word on every object.
     pub has_looked: watch::Sender<bool>,
     pub look_is_wanted: Notify,
+    pub covered: parking_lot::Mutex<Covered>,
+    /// Held during a check of the commits after those.
+    pub covering: Mutex<()>,
+}
+
+/// The commits whose blocks the store has shown since they were made.
+#[derive(Clone, Default)]
+pub struct Covered {
+    pub position: Position,
+    /// A later checkpoint has this generation or a later one, and writes packs that aren't among these.
+    pub generation: Generation,
+    pub packs: BTreeSet<ObjectId>,
+}
+
+impl Covered {
+    /// For a head that has just been loaded. One that was recorded without a check is due at once.
+    pub fn by(head: &Head, own: Generation) -> Self {
+        let generation = head.root.id.generation;
+        match head.is_settled() && head.reference.due != Some(HeadRef::DUE_AT_ONCE) {
+            true => Self {
+                position: head.reference.position,
+                generation: Generation(generation.0 + 1).min(own),
+                ..Self::default()
+            },
+            false => Self { generation, ..Self::default() },
+        }
+    }
+
+    /// Whether a checkpoint since the last check may have written this piece.
+    pub fn is_after(&self, piece: Extent) -> bool {
+        piece.owner.is_none()
+            && piece.object.generation >= self.generation
+            && !self.packs.contains(&piece.object)
+    }
 }
 
 impl Stay {
@@ -62,7 +100,12 @@ impl Stay {
 
 impl Vouching {
     pub fn new() -> Self {
-        Self { listings: Listings::new(), earlier: Cache::new(STAYS_KEPT), rescue_turn: Default::default() }
+        Self {
+            listings: Listings::new(),
+            earlier: Cache::new(STAYS_KEPT),
+            told: Cache::new(LOSSES_KEPT),
+            rescue_turn: Default::default(),
+        }
     }
 
     pub fn first_verdict(&self, id: DatabaseId) -> Verdict {
@@ -70,8 +113,8 @@ impl Vouching {
         let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
         let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
         self.earlier.insert(id, stay.clone());
-        let (lost, unread, has_looked, look_is_wanted) = Default::default();
-        Verdict { stay, lost, unread, has_looked, look_is_wanted }
+        let (lost, unread, has_looked, look_is_wanted, covered, covering) = Default::default();
+        Verdict { stay, lost, unread, has_looked, look_is_wanted, covered, covering }
     }
 }
 

@@ -389,6 +389,7 @@ pub async fn upload_a_forgetful_head(cluster: &Cluster, after: &str, with_a_comm
         lesson: None,
         scratch: cluster.dir(),
         is_past_0_3: true,
+        is_past_0_4: true,
     };
     timeline.upload(upload).await.unwrap().reference().object.key.clone()
 }

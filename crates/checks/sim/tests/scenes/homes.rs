@@ -32,8 +32,16 @@ struct Shop<'a> {
 }
 
 fn play(options: &'static [&str], script: impl AsyncFnOnce(Shop) + Send + 'static) {
+    play_seeds(0..2, options, script);
+}
+
+fn play_seeds(
+    seeds: std::ops::Range<u64>,
+    options: &'static [&str],
+    script: impl AsyncFnOnce(Shop) + Send + 'static,
+) {
     stage(
-        0..2,
+        seeds,
         |seed| seed % 2 == 1,
         options,
         async |scene| {
@@ -87,8 +95,11 @@ impl Shop<'_> {
         let mut objects = Vec::new();
         for key in keys(self.lab, &format!("db/{}", self.api.show(NAME).await["id"].as_str().unwrap())).await
         {
-            let bytes = self.lab.bucket().get(&key).await.unwrap().bytes().await.unwrap();
-            objects.push((key, bytes.into()));
+            match self.lab.bucket().get(&key).await {
+                // It was garbage, and has gone since the listing.
+                Err(object_store::Error::NotFound { .. }) => {}
+                object => objects.push((key, object.unwrap().bytes().await.unwrap().into())),
+            }
         }
         objects
     }

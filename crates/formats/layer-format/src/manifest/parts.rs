@@ -135,6 +135,15 @@ impl Manifest {
         self.wake_set.get(page).is_some() || self.part_with(page).is_some()
     }
 
+    /// The pages of the wake set.
+    pub fn carried_pages(&self) -> impl Iterator<Item = PageNo> {
+        let in_parts = self.parts.iter().flat_map(|part| match &part.holds {
+            Holds::Pages(pages) => &pages[..],
+            Holds::Rows(_) => &[],
+        });
+        self.wake_set.entries().map(|(page, _)| page).chain(in_parts.copied())
+    }
+
     /// A page of the wake set, if it is loaded.
     pub fn carried(&self, page: PageNo) -> Option<Entry> {
         let in_part = || self.parts[self.part_with(page)?].loaded.get()?.1.as_ref()?.get(page);

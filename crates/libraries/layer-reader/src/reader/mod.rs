@@ -9,6 +9,7 @@ mod habits;
 mod outlines;
 mod parts;
 mod picks;
+mod saved_copies;
 mod underlying;
 mod upper;
 mod warming;
@@ -26,6 +27,7 @@ pub use self::clippings::Recalled;
 use self::habits::Habits;
 use self::parts::PartSource;
 pub use self::parts::WholeSnapshot;
+pub use self::underlying::Changed;
 use crate::store::pieces::{load_piece, transfer_piece};
 use crate::store::transfers::Transfer;
 use crate::usage::{Predictor, Usage};
@@ -249,10 +251,12 @@ impl Reader {
 
     /// No read may ask for room while it holds some.
     async fn room_for(&self, blocks: &[Extent]) -> Option<SemaphorePermit<'_>> {
-        let is_missing = |block: &&Extent| {
-            !self.is_cached(**block) && !self.store.is_loading::<Block>(block.cache_key(self.database))
-        };
-        self.store.group_room()?.take(|| blocks.iter().filter(is_missing).map(|block| block.length)).await
+        let missing = || blocks.iter().filter(|&&block| self.is_missing(block)).map(|block| block.length);
+        self.store.group_room()?.take(missing).await
+    }
+
+    fn is_missing(&self, block: Extent) -> bool {
+        !self.is_cached(block) && !self.store.is_loading::<Block>(block.cache_key(self.database))
     }
 
     /// If a page leads part of a long chain, sends for the parts that follow.
@@ -272,9 +276,10 @@ impl Reader {
 
     async fn search(&self, group: GroupKey, page: PageNo) -> Result<Option<Entry>> {
         self.load_rows(group).await?;
+        let needs_store = |block| self.is_missing(block) && !self.has_cached(block);
         let _room = match self.store.group_room() {
-            Some(room) if !self.extents(group).all(|block| self.is_cached(block)) => room.begin_read().await,
-            _ => None,
+            Some(room) => room.begin_read(|| self.extents(group).any(needs_store)).await,
+            None => None,
         };
         let found = match self.pick(group, page).await {
             None => match self.stack(group).await {

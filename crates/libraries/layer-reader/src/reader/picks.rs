@@ -106,7 +106,16 @@ impl Reader {
             *bottom = self.salvage_bottom(group).await?;
         }
         let stack = stack.into_iter().map(|(extent, map)| (extent, map.map(|map| Arc::new(map.into()))));
-        let Some(found) = self.pick_in(stack.collect(), group, page).await else { return Err(failure) };
+        let stack: Vec<Level> = stack.collect();
+        let maps = stack.iter().map(|(_, map)| map.clone()).collect();
+        let found = match self.pick_in(stack, group, page).await {
+            Some(found) => found,
+            None => match Box::pin(self.image_over_copies(group, page, maps)).await {
+                Ok(Some(image)) => Some(image),
+                Err(error) if !error.is_damage() => return Err(Error::Unsure(failure.into())),
+                _ => return Err(failure),
+            },
+        };
         self.store.reliance().inspect(|reliance| reliance.hear_of(&failure));
         Ok(found)
     }

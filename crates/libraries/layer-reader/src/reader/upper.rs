@@ -14,18 +14,24 @@ const READS_AT_ONCE: usize = 32;
 impl Reader {
     /// Those that the head lacks, as far as memory, the tier or an outline has them. The snapshot must have all its parts.
     pub async fn upper_pages_at_hand(&self) -> BTreeMap<PageNo, Entry> {
-        let (upper, is_outlined) = (&self.snapshot.outline.crown.upper, self.is_mostly_outlined());
+        self.crown_pages_at_hand(self.snapshot.outline.crown.upper.clone()).await
+    }
+
+    /// The same for any upper or wide pages.
+    pub(super) async fn crown_pages_at_hand(&self, pages: Vec<PageNo>) -> BTreeMap<PageNo, Entry> {
+        let is_outlined = self.is_mostly_outlined();
         let read = async |page| {
             let bucket = GroupKey::bucket_of(page, self.size());
             let is_at_hand = self.extents(bucket).all(|block| self.has_cached(block));
-            let picked = if is_outlined { self.pick_from(bucket, page).await } else { None };
+            let is_mapped = self.extents(bucket).any(|block| self.store.knows_slots(self.database, block));
+            let picked = if is_outlined || is_mapped { self.pick_from(bucket, page).await } else { None };
             let entry = match picked {
                 None if is_at_hand => self.find_in(&self.stack(bucket).await.ok()?, page).ok()?,
                 picked => picked?,
             };
             Some((page, entry?.detached()))
         };
-        let lacking = upper.iter().copied().filter(|&page| !self.snapshot.carries(page));
+        let lacking = pages.into_iter().filter(|&page| !self.snapshot.carries(page));
         let reads = stream::iter(Vec::from_iter(lacking.map(read))).buffer_unordered(READS_AT_ONCE);
         reads.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }

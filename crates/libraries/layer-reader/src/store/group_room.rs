@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 
 /// What a block's transfer takes beside its bytes.
 const TRANSFER_BYTES: u64 = 8 << 10;
-/// What a read that waits for the tier or the store takes beside its blocks: a task for each, with its map and connection.
+/// What a read that waits for the store takes beside its blocks: a task for each, with its map and connection.
 const READ_BYTES: u32 = 72 << 10;
 
 /// Its clones share the room, and take turns while that is short.
@@ -30,9 +30,10 @@ impl GroupRoom {
         Self { reads: Some(Room::new(bytes)), ..self }
     }
 
-    /// A read takes this before any room for blocks.
-    pub(crate) async fn begin_read(&self) -> Option<SemaphorePermit<'_>> {
-        self.reads.as_ref()?.take(|| [READ_BYTES].into_iter()).await
+    /// A read takes this before any room for blocks. One whose blocks are all in a cache or on their way needs none, and
+    /// so never queues behind those that wait for the store.
+    pub(crate) async fn begin_read(&self, lacks_a_block: impl Fn() -> bool) -> Option<SemaphorePermit<'_>> {
+        self.reads.as_ref()?.take(|| lacks_a_block().then_some(READ_BYTES).into_iter()).await
     }
 
     /// Waits for room for the blocks that are missing, by their lengths. Another read may send for them meanwhile.

@@ -4,6 +4,7 @@
 
 pub(crate) mod group_room;
 pub(crate) mod maps;
+mod marks;
 pub(crate) mod pieces;
 mod recent;
 pub(crate) mod reliance;

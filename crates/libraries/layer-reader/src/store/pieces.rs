@@ -2,21 +2,25 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{Stream, StreamExt, stream};
 use tidewell_core::{DatabaseId, FormatError};
-use tidewell_layer_format::{Extent, Result, in_object};
+use tidewell_layer_format::{Error, Extent, Result, in_object};
 
+use crate::store::group_room::GroupRoom;
 use crate::store::transfers::Transfer;
-use crate::{Cached, Key, Object, Store};
+use crate::{Cached, Key, Store};
 
 /// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.
 const GAP_BYTES_MAX: u64 = 256 << 10;
 /// A read of the tier costs far less than a request.
 const KEPT_GAP_BYTES_MAX: u64 = 8 << 10;
 const RUN_BYTES_MAX: u64 = 8 << 20;
+/// What the seals that one caller checks may have under way.
+const CHECKED_RUNS_AT_ONCE: usize = 64;
+const CHECKED_BYTES_AT_ONCE: u64 = 32 << 20;
 
 pub trait Decode<T>: Fn(Bytes) -> Result<T, FormatError> {}
 impl<T, F: Fn(Bytes) -> Result<T, FormatError>> Decode<T> for F {}
@@ -74,15 +78,8 @@ pub async fn transfer_piece<T>(
     if let Some(piece) = Box::pin(warmed).await {
         return decode(piece).map_err(in_object(&key));
     }
-    let mut asked = None;
-    let fetch = async {
-        asked = Some(Instant::now());
-        transfer.fetch_range(&key, extent.range()).await
-    };
     let open = |sealed| extent.open(&key, sealed, &decode);
-    let piece = transfer.store.kept_or((&key, extent.range()), fetch, open).await?;
-    asked.inspect(|&at| transfer.store.hear_of_piece(Object::holding(extent, database), extent.offset, at));
-    Ok(piece)
+    transfer.store.kept_or((&key, extent.range()), transfer.fetch_range(&key, extent.range()), open).await
 }
 
 /// Gathers pieces into ranges that are each worth one request.
@@ -128,4 +125,24 @@ pub async fn fetch_many<T>(
         store.kept_or((&key, run.clone()), fetch, pieces).await
     });
     Ok(try_join_all(fetches).await?.into_iter().flatten().collect())
+}
+
+impl Store {
+    /// Reads pieces from the store itself, neighbours in one request, and gives the failure of each request that has one.
+    pub fn check_seals(
+        &self,
+        database: DatabaseId,
+        pieces: Vec<Extent>,
+    ) -> impl Stream<Item = Error> + use<> {
+        let (store, runs) = (self.background().past_tier(), runs(pieces, |_| false));
+        let room = Arc::new(GroupRoom::new(CHECKED_BYTES_AT_ONCE));
+        let check = move |(run, pieces): (Range<u64>, Vec<Extent>)| {
+            let (store, room) = (store.clone(), room.clone());
+            async move {
+                let _room = room.take(|| [(run.end - run.start) as u32].into_iter()).await;
+                fetch_many(&store, pieces, |piece| piece.key(database), |_| Ok(())).await.err()
+            }
+        };
+        stream::iter(runs).map(check).buffer_unordered(CHECKED_RUNS_AT_ONCE).filter_map(std::future::ready)
+    }
 }

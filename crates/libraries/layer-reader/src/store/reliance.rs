@@ -57,8 +57,6 @@ impl Object {
 
 pub(crate) struct Words {
     objects: Cache<Object, Arc<Word>>,
-    /// When the store last gave the piece at each offset, with a sound seal.
-    pieces: Cache<(Object, u32), Instant>,
 }
 
 #[derive(Default)]
@@ -82,12 +80,11 @@ impl Word {
 
 impl Words {
     pub fn new() -> Self {
-        Self { objects: Cache::new(WORDS_KEPT), pieces: Cache::new(WORDS_KEPT) }
+        Self { objects: Cache::new(WORDS_KEPT) }
     }
 
     pub fn forget(&self, owner: DatabaseId) {
         self.objects.retain(|object, _| object.owner != owner);
-        self.pieces.retain(|(object, _), _| object.owner != owner);
     }
 
     fn on(&self, object: Object) -> Arc<Word> {
@@ -106,6 +103,10 @@ impl Store {
         word.heard.notify_waiters();
     }
 
+    pub fn forget_word_on(&self, object: Object) {
+        self.words().objects.get(&object).inspect(|word| *word.at.lock() = None);
+    }
+
     pub fn hear_length(&self, object: Object, length: Option<u64>) {
         *self.words().on(object).length.lock() = length;
     }
@@ -120,17 +121,6 @@ impl Store {
         if let Some(object) = self.tier().filter(|_| self.is_heard).and_then(|_| Object::at(key)) {
             self.hear_of(object, asked);
         }
-    }
-
-    /// The store has given a sound piece, to a request that was sent then.
-    pub(crate) fn hear_of_piece(&self, object: Object, offset: u32, asked: Instant) {
-        if self.is_heard {
-            self.words().pieces.insert((object, offset), asked);
-        }
-    }
-
-    pub fn has_word_on_piece(&self, object: Object, offset: u32, age_max: Duration) -> bool {
-        self.words().pieces.get(&(object, offset)).is_some_and(|at| at.elapsed() < age_max)
     }
 
     pub fn has_word_on(&self, object: Object, age_max: Duration) -> bool {
@@ -176,12 +166,12 @@ impl Store {
     /// Reads a piece from the store itself, and checks its seal. An extent that begins in some other, sound piece is no piece.
     pub async fn confirm_piece(&self, object: Object, (offset, length): (u32, u32)) -> Result<()> {
         let extent = Extent { owner: None, object: object.id, offset, length };
-        let (store, asked) = (self.past_tier(), Instant::now());
+        let store = self.past_tier();
         let read =
             async |extent| fetch_many(&store, vec![extent], |_| object.key(), |_| Ok(())).await.map(drop);
         let damage = match read(extent).await {
             Err(damage @ Error::Damaged { .. }) => damage,
-            outcome => return outcome.inspect(|()| self.hear_of_piece(object, offset, asked)),
+            outcome => return outcome,
         };
         match store.piece_around(object, offset).await? {
             Some(other) if other != extent => {

@@ -14,7 +14,7 @@ use tidewell_layer_format::{Block, Error, Extent, ObjectId, Result, SEAL_BYTES, 
 
 use crate::{CacheKey, Object, Store, StoredChunk};
 
-pub(super) const FOLDER: &str = ".saved/";
+pub(crate) const FOLDER: &str = ".saved/";
 const REMNANT_BYTES_MAX: u64 = 4 << 20;
 const UPLOADS_AT_ONCE: usize = 8;
 
@@ -100,6 +100,9 @@ impl Store {
 
     /// Memory holds pieces decoded. Any encoding that fills a piece's place stands for it.
     fn sealed_from_memory(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
+        if let Some(sealed) = self.landed(database, extent).filter(|it| extent.unseal(it.clone()).is_ok()) {
+            return Some(sealed);
+        }
         let (cache, key) = (self.cache(), extent.cache_key(database));
         let piece = (cache.get::<Block>(key).map(|block| block.encoded()))
             .or_else(|| cache.get::<Sheet>(key).map(|sheet| sheet.encode()))
@@ -207,6 +210,22 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// An open bug.
+    #[tokio::test]
+    #[should_panic(expected = "the garbled remnant stays")]
+    async fn a_garbled_remnant_of_0_3_gives_way_to_a_sound_copy() {
+        let object = Object::at(&format!("db/{:032x}/1-{:016x}", 1, 7)).unwrap();
+        let (key, store) = (&object.key(), Store::in_memory());
+        let (piece, sealed) = Extent::seal(vec![7; 3000], object.id, 0);
+        store.put(&name(key, &piece.range()), vec![0; sealed.len()].into()).await.unwrap();
+        store
+            .cache()
+            .insert(piece.cache_key(object.owner), std::sync::Arc::new(StoredChunk(Extent::inside(&sealed))));
+        store.save_remnants_in_memory((object.owner, vec![piece]), object).await.unwrap();
+        let saved = store.read_remnants(key, piece.range()).await.unwrap();
+        assert!(saved == Some(sealed), "the garbled remnant stays");
     }
 
     #[tokio::test]

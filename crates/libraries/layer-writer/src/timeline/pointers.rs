@@ -1,8 +1,8 @@
 //! Has large transactions and restores go up with the records, while damage keeps checkpoints from being made.
 //!
 //! Otherwise only a checkpoint stores one, so no later commit could be uploaded, and no restore could get past the damage.
-//! This reads no older object. If the transaction's own upload is lost, it waits until that is back, or until a later commit
-//! needs none of it. The log then names the upload itself, which can still be put back.
+//! This reads no older object. If the transaction's own upload is lost, the log names the upload itself, which can still be
+//! put back.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -66,7 +66,8 @@ impl Timeline {
         }
     }
 
-    /// For a large transaction that could not be copied. Fails so unless that is by damage that the present state does without.
+    /// For a large transaction that could not be copied. Fails so unless that is by a missing object, or by damage that
+    /// has been met before or that the present state does without.
     async fn name_upload(
         &self,
         store: &Store,
@@ -74,8 +75,16 @@ impl Timeline {
         generation: Generation,
         failure: Error,
     ) -> Result<(Pointer, Vec<Extent>)> {
+        if !failure.is_damage() {
+            return Err(failure);
+        }
+        // One bad read may be a passing one, and a copy in the log is better than a name.
+        let is_again = std::mem::replace(&mut self.state.lock().uncopied, span.first()) == span.first();
         let spans = self.spans();
-        if !failure.is_damage() || spans[self.first_needed(&spans).await?].first() <= span.end().position {
+        if !is_again
+            && !matches!(failure, Error::Missing(_))
+            && spans[self.first_needed(&spans).await?].first() <= span.end().position
+        {
             return Err(failure);
         }
         let manifest = match span {

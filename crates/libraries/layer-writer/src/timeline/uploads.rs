@@ -47,6 +47,7 @@ pub struct Upload<'a> {
     pub scratch: &'a Path,
     /// Whether no page server of 0.3.0 can come to read the head.
     pub is_past_0_3: bool,
+    pub is_past_0_4: bool,
 }
 
 impl Upload<'_> {
@@ -240,6 +241,7 @@ impl Timeline {
     }
 
     async fn finish(&self, mut draft: Draft, upload: Upload<'_>) -> Result<Head> {
+        draft.may_repeat_ledger = upload.is_past_0_4;
         draft.term = self.state.lock().term_at(draft.end()).or(draft.term);
         if upload.lesson.is_some() || upload.depth == Depth::Settle && draft.hot_set.is_some() {
             draft.learn(upload.lesson).await?;

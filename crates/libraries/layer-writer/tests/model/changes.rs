@@ -140,6 +140,7 @@ impl World {
             lesson: lesson.clone(),
             scratch,
             is_past_0_3: true,
+            is_past_0_4: true,
         };
         if depth == Depth::Checkpoint && self.rng.random() {
             // Records may run past a closed span, before its checkpoint is made and after.

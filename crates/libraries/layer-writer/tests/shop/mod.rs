@@ -154,6 +154,7 @@ impl Shop {
             lesson: None,
             scratch,
             is_past_0_3: true,
+            is_past_0_4: true,
         };
         let head = timeline.upload(upload).await.unwrap();
         self.head = Some(head.reference().clone());

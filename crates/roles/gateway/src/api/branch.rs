@@ -50,8 +50,11 @@ impl Gateway {
                 }
             }
         };
-        self.require_no_known_damage(&parent, position).await?;
-        let (head, loans) = self.store_first_head(grant, (&parent, position), row.id, page_server).await?;
+        let (checked, stored) = tokio::join!(
+            Box::pin(self.require_no_known_damage(&parent, position)),
+            self.store_first_head(grant, (&parent, position), row.id, page_server)
+        );
+        let (head, loans) = checked.and(stored)?;
         drop(turn);
         let row = self.record(grant, with_head(row, head), Some((parent.id, position, loans))).await?;
         intended.fulfil();

@@ -8,7 +8,9 @@ use tidewell_layer_format::ObjectId;
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::confirm_pieces;
 use tidewell_wire::catalog::Command;
+use tidewell_wire::page::{CheckCommits, PageError};
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -47,12 +49,24 @@ pub async fn report_damage(
 impl Gateway {
     /// A branch or a copy would inherit the damage, and nothing that says so.
     pub(super) async fn require_no_known_damage(&self, source: &Row, position: Position) -> Result<()> {
-        let suspects = &source.extras.suspects;
+        let suspects = &[&source.extras.suspects[..], &self.check_commits(source, position).await?].concat();
         let Some(head) = source.head.as_ref().filter(|_| !suspects.is_empty()) else { return Ok(()) };
         let store = self.transfers.store();
         let confirm =
             async { confirm_pieces(&Head::open(&store, source.id, head).await?, position, suspects).await };
         self.read_stored(source, Box::pin(confirm)).await
+    }
+
+    /// Has the source's page server look for damage that its caches hide under the latest commits. A server that is gone has
+    /// taken those caches with it, and a database that has none has had its check.
+    async fn check_commits(&self, source: &Row, position: Position) -> Result<Vec<Suspect>> {
+        let may_ask = self.node.versions().may_use(Version::RELEASE_0_5);
+        let Some(server) = source.page_server.as_ref().filter(|_| may_ask) else { return Ok(Vec::new()) };
+        match self.peers.call(server, &CheckCommits { database: source.id, position }).await {
+            Ok(Ok(suspects)) => Ok(suspects),
+            Ok(Err(PageError::Unavailable(cause))) => Err(Failure::unavailable(cause)),
+            _ => Ok(self.reread(source).await?.extras.suspects),
+        }
     }
 
     pub(super) async fn note_suspect(&self, row: &Row, suspect: Suspect) -> Result<()> {

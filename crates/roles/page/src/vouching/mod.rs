@@ -5,7 +5,7 @@
 //!
 //! A [`look`] at all of the present state's objects runs in the background, since a compute may have pages that this server
 //! never read. A commit can still come between a loss and its discovery, so a wake's objects are asked for again before
-//! it ends, the [`seals`] under its commits are checked, and [`rescue`] saves what the tier and memory have of them.
+//! it ends, the [`seals`] under its commits are checked, and [`rescue`] saves what any cache has of them.
 //!
 //! A known loss is marked in the database's row, which stops its commits on any compute, and outlasts this process.
 
@@ -27,12 +27,12 @@ use tidewell_wire::page::{PageError, Vouch, VouchForHeads};
 use tokio::time::sleep;
 
 use self::questions::{Questions, check, heads_of, present_objects};
-pub use self::seals::cover_blocks;
+pub use self::seals::{Seals, check_commits};
 use crate::context::within;
 use crate::database::Database;
 use crate::failure::{self, RETRY_PAUSE};
 use crate::server::Server;
-use crate::verdict::WORD_TIME;
+use crate::verdict::{Covered, WORD_TIME};
 
 /// The store's word counts for so long as an answer to a question. It covers a wake's own fetches.
 const FRESH_TIME: Duration = Duration::from_secs(5);
@@ -42,6 +42,7 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// Every page is found through the head that was loaded.
 pub fn rely_on(database: &Database, head: &Head) {
     database.verdict.reliance().add(heads_of(head));
+    *database.verdict.covered.lock() = Covered::by(head, database.row().generation);
 }
 
 pub async fn vouch(server: Arc<Server>, Vouch(id): Vouch) -> Result<(), PageError> {

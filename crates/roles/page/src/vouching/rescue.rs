@@ -6,8 +6,9 @@ use tidewell_layer_format::{Error, Extent};
 use tidewell_layer_reader::Object;
 use tidewell_layer_writer::put_back;
 use tidewell_wire::page::PageError;
+use tidewell_wire::version::Version;
 
-use super::{Questions, heads_of};
+use super::{Questions, heads_of, suspects};
 use crate::failure::page_error;
 
 impl Questions<'_> {
@@ -21,8 +22,9 @@ impl Questions<'_> {
             database.verdict.lost.send_if_modified(|lost| lost.insert(object, loss.clone()).is_none());
         database.verdict.want_first_look();
         if is_news {
-            super::suspects::tell_all_who_rely_on(server, database, object);
+            suspects::tell_all_who_rely_on(server, object, &suspects::about(database, object));
         }
+        suspects::tell_other_servers(server, database, object);
         let key = object.key();
         server.tier.set_last_copy(&key, true);
         let _turn = server.vouching.rescue_turn.lock().await;
@@ -53,8 +55,25 @@ impl Questions<'_> {
             unless_damage(save.await)
         };
         // Side by side, since a commit waits for its refusal.
-        let (whole_pieces, pages) = tokio::join!(save_whole_pieces, save_pages);
-        whole_pieces.and(pages).and(Err(loss))
+        let (whole_pieces, pages, copies) =
+            tokio::join!(save_whole_pieces, save_pages, self.save_copies(object));
+        whole_pieces.and(pages).and(unless_damage(copies)).and(Err(loss))
+    }
+
+    /// Those of the hot set and the wake set.
+    async fn save_copies(&self, object: Object) -> Result<(), Error> {
+        let may_save = self.server.node.versions().may_use(Version::RELEASE_0_5);
+        let Some(head) = self.head.as_ref().filter(|_| may_save) else { return Ok(()) };
+        let reader = head.shelf.reader(head.root.epoch.snapshot).await?;
+        if reader.snapshot.outline.packs.iter().all(|pack| pack.id != object.id) {
+            return Ok(());
+        }
+        let mut copies = reader.hot_copies(head.reference.hot_pages()).await;
+        for (page, group) in reader.homes(Vec::from_iter(reader.snapshot.carried_pages())).await? {
+            let copy = reader.snapshot.carried(page).and_then(|image| reader.copy_of(group, image));
+            copies.extend(copy.map(|copy| (page, copy)));
+        }
+        reader.save_copies(object, copies).await
     }
 
     async fn pieces(&self) -> Result<Vec<Extent>, Error> {

@@ -93,6 +93,40 @@ async fn the_leaves_that_many_writers_miss_fit_while_the_store_holds_back_their_
     assert!(peak_mb(&cluster) <= 128 * 3 / 2, "{} MB", peak_mb(&cluster));
 }
 
+/// They keep the link crowded by themselves, and each wants every leaf of its index.
+#[tokio::test]
+async fn ten_cold_writers_keep_within_a_twentieth_of_the_budget() {
+    const KEYS: u64 = 6_000_000;
+    let options =
+        ["page=--cache-mb=683", "page=--ingest-mb=341", "page=--threads=12", "page=--disk-cache-mb=500"];
+    let options = options.into_iter().chain(["compute=--cache-mb=512", "compute=--disk-cache-mb=1000"]);
+    let options = options.flat_map(|option| ["--node-option", option]);
+    let cluster = start(&Vec::from_iter(options.chain(["--page-servers", "1", "--computes", "1"]))).await;
+    let file = sqlite_file(&format!(
+        "CREATE TABLE t (k TEXT PRIMARY KEY) WITHOUT ROWID;
+         WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT {KEYS})
+         INSERT INTO t SELECT printf('%08x', i * {}) || lower(hex(randomblob(14))) FROM n",
+        (1 << 32) / (KEYS + 1)
+    ));
+    let api = &cluster.api();
+    api.import("shop", file).await.unwrap();
+    api.evict("shop").await;
+    for n in 0..10 {
+        api.post("databases", json!({"name": format!("b{n}"), "from": {"database": "shop", "copy": true}}))
+            .await;
+        api.evict(&format!("b{n}")).await;
+    }
+    cluster.store().set_faults(json!({"latency_ms": [100, 250]})).await;
+    let write = async |n: u64| {
+        let key = |_| format!("('{:016x}{:020x}')", rand::random::<u64>(), rand::random::<u64>());
+        let sql = format!("INSERT INTO t VALUES {}", Vec::from_iter((0..185).map(key)).join(","));
+        api.database(&format!("b{}", n % 10)).script(&sql).await.is_ok()
+    };
+    let committed: Vec<_> = stream::iter(0..960).map(write).buffer_unordered(320).collect().await;
+    assert!(committed.contains(&true));
+    assert!(peak_mb(&cluster) <= 1024 * 21 / 20, "{} MB", peak_mb(&cluster));
+}
+
 #[tokio::test]
 async fn the_checkpoint_of_a_large_transaction_fits_beside_a_full_cache() {
     let budget = ["--node-option", "page=--cache-mb=100", "--node-option", "page=--ingest-mb=100"];

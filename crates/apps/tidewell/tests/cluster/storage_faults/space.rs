@@ -103,3 +103,16 @@ async fn a_large_transaction_commits_without_the_catalog_and_its_upload_goes_aft
     eventually("the upload is deleted", async || stored_bytes(&cluster, &id).await < 9_000_000).await;
     assert_eq!(shop.value("SELECT count(hex(x)) FROM t").await, 6000);
 }
+
+/// An open bug.
+#[tokio::test]
+#[should_panic(expected = "it is stored twice")]
+async fn a_vacuum_that_moves_no_row_stores_little() {
+    let cluster = start(&[]).await;
+    let shop = cluster.api().import("shop", random_file(4000)).await.unwrap();
+    let id = id_of(&cluster, "shop").await;
+    let before = stored_bytes(&cluster, &id).await;
+    shop.run("DELETE FROM t WHERE rowid > 3960; VACUUM").await;
+    cluster.api().evict("shop").await;
+    assert!(stored_bytes(&cluster, &id).await < before * 3 / 2, "it is stored twice");
+}

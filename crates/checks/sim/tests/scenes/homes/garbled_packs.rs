@@ -199,6 +199,26 @@ fn and_one_that_leaves_damaged_updates_in_place_behind() {
 }
 
 #[test]
+fn a_restore_is_undone_though_its_ledger_has_a_bad_bit() {
+    play(PATIENT, async |shop| {
+        let database = shop.api.database(NAME);
+        let early = database.run("UPDATE a SET twice = 0 WHERE id = 1").await;
+        let late = database.run("UPDATE b SET twice = 7, pad = randomblob(900)").await;
+        shop.api.evict(NAME).await;
+        assert_eq!(shop.restore(early).await, None);
+        shop.api.evict(NAME).await;
+        let head = shop.head().await;
+        let mut bytes = shop.lab.bucket().get(&head).await.unwrap().bytes().await.unwrap().to_vec();
+        let ledger = shop.api.show(NAME).await["head"]["object"]["length"].as_u64().unwrap() as usize;
+        bytes[ledger + 20] ^= 1;
+        shop.lab.bucket().put(&head, bytes.into()).await.unwrap();
+        shop.lose_every_cache().await;
+        assert_eq!(shop.restore(late).await, None);
+        assert_eq!(database.value("SELECT sum(twice) FROM b").await, 7 * super::ROWS);
+    });
+}
+
+#[test]
 fn a_restore_to_just_before_a_large_transaction_is_no_undo() {
     play(NO_TIER, async |shop| {
         let (database, row) = (shop.api.database(NAME), shop.part_of_a_row("unused").await);
@@ -304,13 +324,13 @@ fn remnants_leave_the_store_with_their_pack() {
 }
 
 #[test]
-#[should_panic(expected = "the copy has taken the damage")]
 fn no_copy_is_made_of_a_past_position_whose_export_has_found_damage() {
     play(PATIENT, async |shop| {
         let database = shop.api.database(NAME);
         let past = database.run("DELETE FROM unused").await - 1;
         shop.api.evict(NAME).await;
-        let (pack, mut bytes) = shop.largest_pack().await;
+        let (pack, sound) = shop.largest_pack().await;
+        let mut bytes = sound.clone();
         database.run("DELETE FROM a; DELETE FROM b; DELETE FROM c; DELETE FROM d; DELETE FROM e; DELETE FROM f; VACUUM").await;
         shop.api.evict(NAME).await;
         bytes.iter_mut().step_by(100).for_each(|byte| *byte ^= 1);
@@ -320,7 +340,14 @@ fn no_copy_is_made_of_a_past_position_whose_export_has_found_damage() {
         assert_eq!(export.unwrap_err().code, "DAMAGED");
         database.run("SELECT count(*) FROM a").await;
         sleep_ms(3000).await;
-        let copy = json!({"name": "copy", "from": {"database": NAME, "position": past, "copy": true}});
-        shop.api.call("POST", "databases", copy).await.expect_err("the copy has taken the damage");
+        let fork = async |name: &str, copy: bool| {
+            let from = json!({"database": NAME, "position": past, "copy": copy});
+            shop.api.call("POST", "databases", json!({"name": name, "from": from})).await
+        };
+        for (name, copy) in [("copy", true), ("branch", false)] {
+            assert_eq!(fork(name, copy).await.expect_err("it has taken the damage").code, "DAMAGED");
+        }
+        shop.lab.bucket().put(&pack, sound.into()).await.unwrap();
+        fork("copy", true).await.expect("the pack is back");
     });
 }

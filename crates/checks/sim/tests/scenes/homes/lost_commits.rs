@@ -68,6 +68,7 @@ impl Shop<'_> {
 async fn stops_commits_until_it_is_back(shop: Shop<'_>, part: &str) {
     let (key, bytes) = shop.lose_an_upload(part).await;
     assert!(shop.refusal().await.contains(key.filename().unwrap()));
+    shop.until(|it| it["uploaded_position"] == it["position"]).await;
     shop.restart_page_servers().await;
     shop.refusal().await;
     shop.lab.bucket().put(&key, bytes.into()).await.unwrap();

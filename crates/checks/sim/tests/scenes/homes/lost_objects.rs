@@ -390,6 +390,27 @@ fn a_lost_earlier_head_is_put_back_whole() {
 }
 
 #[test]
+fn a_loss_stops_commits_in_a_branch_on_another_page_server() {
+    play(super::known_damage::NO_TIER, async |shop| {
+        shop.write(1).await;
+        let (server, mut names) = (shop.api.show(NAME).await["page_server"].clone(), 0..40);
+        let preview = loop {
+            let name = format!("preview-{}", names.next().expect("a branch wakes on another server"));
+            shop.api.post("databases", json!({"name": name, "from": {"database": NAME}})).await;
+            shop.api.database(&name).run("UPDATE c SET twice = 401 WHERE id = 200").await;
+            if shop.api.show(&name).await["page_server"] != server {
+                break shop.api.database(&name);
+            }
+        };
+        shop.lab.bucket().delete(&shop.largest_pack().await.0).await.unwrap();
+        shop.fail_an_export().await;
+        sleep_ms(2000).await;
+        let commit = preview.script("UPDATE c SET twice = 402 WHERE id = 200").await;
+        assert_eq!(commit.expect_err("the branch rests on that pack too").code, "DAMAGED");
+    });
+}
+
+#[test]
 fn a_loss_that_a_read_finds_stops_commits_in_its_database_and_in_a_branch() {
     play(PATIENT, async |shop| {
         for other in shop.lab.role("page").into_iter().skip(1) {

@@ -251,4 +251,9 @@ impl Store {
         let sealed = if is_kept { cut.now_or_never()? } else { cut.await }?;
         extent.unseal(sealed).ok()
     }
+
+    /// A sealed piece that a warm-up holds in memory.
+    pub(crate) fn landed(&self, database: DatabaseId, extent: Extent) -> Option<Bytes> {
+        self.warm_ups().get(database)?.runs.cut(extent).now_or_never()?
+    }
 }
