@@ -75,4 +75,5 @@ class Blocks:
         known = self._given_up + self.open
         if own := [it for it in known if it.entry.is_in(leaving)]:
             return own[-1:]
-        return [it for it in known if not (it.entry.can_pause or it.entry.encloses(leaving))] or known
+        others = [it for it in known if not (it.entry.can_pause or it.entry.encloses(leaving))] or known
+        return others[-1:] if others and others[-1].holder.encloses(leaving) else others

@@ -5,7 +5,7 @@ import sqlite3
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from types import TracebackType
 from typing import Any, Self, TypeVar
@@ -80,7 +80,7 @@ class Connection:
 
     @property
     def in_transaction(self) -> bool:
-        return self._stream.in_transaction
+        return self._stream.in_transaction or (self._many is not None and self._many.holds_rows)
 
     @property
     def isolation_level(self) -> str | None:
@@ -196,6 +196,10 @@ class Connection:
     def _leave(self, block: Block, keeps: bool) -> None:
         """Raises unless it has done as `keeps` says."""
         with self._turns:
+            if self._many:
+                # The rows belong to this block. `executemany` raises their failure.
+                with suppress(sqlite3.Error):
+                    self._many.flush()
             blocks = self._blocks.open
             is_open = block in blocks
             if is_open and block is not blocks[-1]:
@@ -314,6 +318,7 @@ class Connection:
 
     def _send(self, sql: str, statements: list[bytes], may_commit: bool = False) -> list[Json]:
         """Sends one or more runs of `sql`, after the `BEGIN` that is due."""
+        self._check_open()
         begin, stream = self._begin_before(sql), self._stream
         self._pay_keys()
         try:

@@ -20,6 +20,10 @@ class Many:
         # A row has failed, and later ones may have been taken from the iterator.
         self.has_skipped = False
 
+    @property
+    def holds_rows(self) -> bool:
+        return bool(self._held)
+
     def run(self, rows: Iterable[Parameters]) -> int:
         """Gives the count of changed rows."""
         encoded_sql, size = text(self._sql), 0

@@ -108,6 +108,19 @@ def test_executemany_holds_back_no_row_that_the_program_takes_for_run(db, stored
     assert stored() == [1, 2, 3, 4]
 
 
+def test_an_iterators_block_undoes_the_rows_that_were_held_in_it(db, stored):
+    def rows():
+        with suppress(KeyError), db:
+            yield (1,)
+            assert db.in_transaction
+            raise KeyError
+        yield (2,)
+
+    db.executemany("INSERT INTO t VALUES (?)", rows())
+    db.commit()
+    assert stored() == [2]
+
+
 def test_nothing_commits_without_the_rows_that_followed_a_failed_one_in_an_iterator(db, stored, code):
     def load():
         db.executemany("INSERT INTO t VALUES (?)", iter([(1,), (1,), (2,)]))

@@ -1,7 +1,7 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -234,6 +234,21 @@ def test_a_child_has_its_parents_settings_but_not_its_transaction(db, stored, co
     db.execute(ADD, [2])
     db.commit()
     assert stored() == [1, 2]
+
+
+def test_a_childs_blocks_commit_though_it_enters_them_as_its_parent_did(db, stored):
+    with ExitStack() as parents:
+        parents.enter_context(db)
+        if (child := os.fork()) == 0:
+            try:
+                db.rollback()
+                with ExitStack() as own:
+                    own.enter_context(db).execute(ADD, [1])
+                os._exit(0)
+            finally:
+                os._exit(1)
+        assert os.waitpid(child, 0)[1] == 0
+    assert stored() == [1]
 
 
 def test_a_commit_in_doubt_is_never_called_aborted(relay, stored, code):
