@@ -33,6 +33,8 @@ const KEYS: u64 = 16;
 /// Long beside the gap between transactions, so that a fault nearly always finds one open.
 const THINK_MS_MAX: u64 = 200;
 const RETRY_MS: u64 = 100;
+/// With these words, Tidewell's driver for JavaScript promises that a write is absent.
+const UNSENT: &str = "so nothing was sent";
 
 const PYTHON: [&str; 3] = ["python/.venv/bin/python", "-c", include_str!("with_db.py")];
 const NODE: [&str; 4] = ["node", "--input-type=module", "-e", include_str!("transaction.js")];
@@ -165,6 +167,7 @@ impl Application {
             match self.ask::<Result<String, String>>(line).await? {
                 Ok(value) => values.push(value),
                 Err(text) => {
+                    commit_sent &= !text.contains(UNSENT);
                     failure = Some(interpret(&text));
                     break;
                 }
@@ -201,10 +204,7 @@ fn interpret(text: &str) -> Failure {
     // The serverless driver drops the body of a refusal.
     let bare = ["HTTP error! status: 429", "HTTP error! status: 503"];
     // Tidewell's driver gives codes of its own to a request that it couldn't send, or that got no answer.
-    if text.contains("so nothing was sent") {
-        return Failure::local(Failure::NOT_SENT, text);
-    }
-    let is_drivers = text.contains("this request with no answer");
+    let is_drivers = [UNSENT, "this request with no answer"].iter().any(|it| text.contains(it));
     let code = match codes.into_iter().find(|code| text.contains(code)).filter(|_| !is_drivers) {
         Some(code) => code,
         None if is_drivers || network.iter().chain(&bare).any(|words| text.contains(words)) => {
