@@ -63,6 +63,15 @@ def test_it_gives_what_djangos_does(db, name):
         assert repr(ours.fetchone()) == repr(theirs.fetchone()), arguments
 
 
+@pytest.mark.parametrize("zones", [("America/Chicago", "UTC"), ("America/Santiago", "Europe/Berlin")])
+@pytest.mark.parametrize("moment", ["9999-12-31 00:00:00", "9999-12-31 23:59:59.999999", "9999-07-01 12:00:00"])
+def test_the_last_day_has_its_zones_too(db, moment, zones):
+    local = sqlite3.connect("")
+    register(local)
+    sql = "SELECT django_datetime_cast_date(?1, ?2, ?3), django_datetime_cast_time(?1, ?2, ?3)"
+    assert db.execute(sql, (moment, *zones)).fetchone() == local.execute(sql, (moment, *zones)).fetchone()
+
+
 @pytest.mark.parametrize(
     ("call", "said"),
     [
@@ -70,6 +79,7 @@ def test_it_gives_what_djangos_does(db, name):
         ("lpad('a', 9223372036854775807, 'bc')", "too big"),
         ("django_datetime_cast_date('2020-01-01 00:00:00', 'Mars/Olympus', 'UTC')", "unknown time zone"),
         ("django_datetime_cast_date('9999-12-31 23:00:00', 'UTC+23:00', 'UTC')", "out of range"),
+        ("django_datetime_cast_date('9999-12-31 23:00:00', 'Asia/Tokyo', 'UTC')", "out of range"),
         ("django_format_dtdelta('-', '2020-01-01', -9223372036854775807 - 1)", "out of range"),
         ("django_format_dtdelta('+', '2020-01-01 00:00:00', 9223372036854775807)", "out of range"),
     ],

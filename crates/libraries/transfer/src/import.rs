@@ -1,5 +1,7 @@
 //! A byte stream becomes a spool, the spool is verified, and only then is anything uploaded.
 
+mod djangos_hashes;
+
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -66,6 +68,8 @@ pub async fn import(
     Digits::of_file(&first_page).mark_stored(&mut first_page);
     spool.write(PageNo(1), &first_page)?;
     let (mut verified, mut doubts) = walk(&spool, page_count).await?;
+    let read = spool.clone();
+    work(move || djangos_hashes::refuse_djangos_hashes(&schema_rows(&*read, page_count)?)).await?;
     let (edited, ends) = (spool.clone(), std::mem::take(&mut verified.stale_ends));
     work(move || ends.into_iter().try_for_each(|(page, end)| zero_end(&edited, page, end))).await?;
     let mut notes = Vec::new();

@@ -91,7 +91,10 @@ fn with_local<'a>(
     let ((to, offset), (from, _)) = (zone(at + 1)?, zone(at + 2)?);
     let moved = stored.at.checked_add(offset).map_err(out_of_range)?;
     let Some((from, to)) = from.zip(to) else { return work(call, moved) };
-    work(call, to.to_datetime(from.to_timestamp(moved).map_err(out_of_range)?))
+    // A timestamp ends a day before the dates do. The calendar, and so each zone's last rule, repeats every 400 years.
+    let cycle = if moved.year() == DateTime::MAX.year() { 400 } else { 0 }.years();
+    let local = to.to_datetime(from.to_timestamp(moved - cycle).map_err(out_of_range)?);
+    work(call, local.checked_add(cycle).map_err(out_of_range)?)
 }
 
 fn unit<'a>(call: &Call<'a>) -> Result<&'a str, SqliteError> {

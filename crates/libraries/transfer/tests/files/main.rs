@@ -1,6 +1,7 @@
 //! Files of every form go in and come out the same, and damage is refused whenever SQLite itself would find it.
 
 mod added_columns;
+mod djangos_hashes;
 mod remnants;
 
 use std::path::Path;

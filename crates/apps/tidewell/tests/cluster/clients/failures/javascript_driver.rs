@@ -44,6 +44,14 @@ async fn generated_programs_do_what_they_do_on_a_file() {
     assert_eq!(run(driver_js().await, "node twins.js", "SELECT 1").await.0, "ok");
 }
 
+/// An open bug, which a file has too. A refusal would also stop the migrations that Drizzle generates.
+#[tokio::test]
+#[should_panic(expected = "the PRAGMA has neither held nor failed")]
+async fn foreign_keys_that_are_turned_off_in_a_batch_delete_no_child() {
+    let (_, children) = run(driver_js().await, "node ignored-pragma.js", "SELECT count(*) FROM crew").await;
+    assert_eq!(children, 1, "the PRAGMA has neither held nor failed");
+}
+
 #[tokio::test]
 async fn better_auth_runs_on_it_through_kysely() {
     let outcome =
