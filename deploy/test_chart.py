@@ -152,6 +152,15 @@ def check_scaling(cluster):
     by_name = {(it["kind"], it["metadata"]["name"]): it["spec"] for it in yaml.safe_load_all(manifests) if it}
     scaler = by_name["HorizontalPodAutoscaler", "tw-compute"]
     assert "replicas" not in by_name[scaler["scaleTargetRef"]["kind"], scaler["scaleTargetRef"]["name"]]
+    upgrade = helm(
+        "template", "tw", CHART, "--is-upgrade", "--set", "autoscaler.enabled=true", public_url=cluster.url
+    )
+    sets = {
+        it["metadata"]["name"]: it["spec"]
+        for it in yaml.safe_load_all(upgrade)
+        if it and it["kind"] == "StatefulSet"
+    }
+    assert sets["tw-compute"]["replicas"] == scaler["minReplicas"]
     name = json.loads(cluster.run("db", "show", "shop", "--json"))["compute"]
     metrics = OPENER.open(f"http://{cluster.addresses[name]}:9100/metrics", timeout=5).read().decode()
     assert f"\n{scaler['metrics'][0]['pods']['metric']['name']} " in metrics

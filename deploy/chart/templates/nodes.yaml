@@ -18,6 +18,11 @@ spec:
   {{- if and (eq $role "compute") $.Values.autoscaler.enabled }}
   # A compute's disk holds nothing that outlasts it.
   persistentVolumeClaimRetentionPolicy: { whenScaled: Delete }
+  {{- if $.Release.IsUpgrade }}
+  # An upgrade that left the count out would take the computes down to one.
+  {{- $present := lookup "apps/v1" "StatefulSet" $.Release.Namespace $name | dig "spec" "replicas" 0 }}
+  replicas: {{ max $present $values.replicas }}
+  {{- end }}
   {{- else }}
   replicas: {{ $values.replicas }}
   {{- end }}

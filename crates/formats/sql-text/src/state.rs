@@ -19,6 +19,8 @@ pub struct SessionState {
     pub counters: Counters,
     pub in_transaction: bool,
     pub has_temp_objects: bool,
+    /// The open transaction may leave some. If it commits and the answer is lost, the stream has lost them.
+    pub may_commit_temp_objects: bool,
     /// For `PRAGMA data_version`. Too few only show a change that wasn't another's, but too many would hide one.
     pub own_commits: u64,
     /// It has itself turned foreign keys on, whatever others with its token believe.
@@ -46,6 +48,8 @@ struct Fields {
     own_commits: u64,
     #[prost(bool, tag = 9)]
     wants_keys: bool,
+    #[prost(bool, tag = 10)]
+    may_commit_temp_objects: bool,
 }
 
 /// The start of the state in a baton of version 2, as postcard. Later releases of that version add `own_commits`.
@@ -76,13 +80,15 @@ impl SessionState {
             counters: Counters::default(),
             in_transaction: false,
             own_commits: 0,
+            has_temp_objects: self.has_temp_objects || self.may_commit_temp_objects,
+            may_commit_temp_objects: false,
             ..self
         };
         (lasting != Self::default()).then_some(lasting)
     }
 
     pub fn has_settings(&self) -> bool {
-        self.has_temp_objects || !self.pragmas.is_empty()
+        self.has_temp_objects || self.may_commit_temp_objects || !self.pragmas.is_empty()
     }
 
     pub fn stored_sql(&self) -> impl Iterator<Item = (i32, &str)> {
@@ -108,6 +114,7 @@ impl SessionState {
             has_temp_objects,
             own_commits,
             wants_keys,
+            may_commit_temp_objects,
         } = *self;
         let Counters { last_insert_rowid, changes, total_changes } = counters;
         let (pragmas, stored_sql) =
@@ -122,6 +129,7 @@ impl SessionState {
             has_temp_objects,
             own_commits,
             wants_keys,
+            may_commit_temp_objects,
         }
         .encode_to_vec()
     }
@@ -137,6 +145,7 @@ impl SessionState {
             has_temp_objects: fields.has_temp_objects,
             own_commits: fields.own_commits,
             wants_keys: fields.wants_keys,
+            may_commit_temp_objects: fields.may_commit_temp_objects,
         })
     }
 
@@ -152,6 +161,7 @@ impl SessionState {
             has_temp_objects: old.has_temp_objects,
             own_commits: postcard::from_bytes(rest).unwrap_or_default(),
             wants_keys: false,
+            may_commit_temp_objects: false,
         })
     }
 

@@ -22,3 +22,7 @@ pub use record::{KeyPart, fields, key_parts};
 pub use tree_page::{Cell, Layout, Payload, TreePage, index_local_bytes_max};
 pub use varint::{long_varint, read_varint, take_varint};
 pub use words::{free_trunk, next_overflow, u16_at, u32_at};
+
+/// The largest schema that Tidewell takes. Each of its rows counts for its length and [`SCHEMA_ROW_BYTES`].
+pub const SCHEMA_BYTES_MAX: u64 = 64 << 20;
+pub const SCHEMA_ROW_BYTES: u64 = 512;

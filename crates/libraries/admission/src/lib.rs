@@ -32,4 +32,4 @@ mod schedule;
 mod waits;
 
 pub use crate::gate::{Gate, Strain, Tenant};
-pub use crate::request::{Denial, Pass, Runner, Standing, keep, leave_open, wait_for_lock};
+pub use crate::request::{Denial, Pass, Runner, Standing, keep, leave_open, wait_for_lock, wait_in_line};

@@ -40,6 +40,8 @@ pub struct Config {
     pub database_memory_bytes_max: u64,
     /// For the whole process. Once a team holds as much as is left of it, only its databases that hold little get more.
     pub process_memory_bytes_max: u64,
+    /// What those may take beyond it. No team gets more than half.
+    pub process_reserve_bytes: u64,
     /// The longest text, blob or row.
     pub value_bytes_max: u32,
     /// The rows of one pipeline's answer. A cursor has no such limit.
@@ -80,6 +82,7 @@ impl Config {
             threads_max: THREADS_MIN,
             database_memory_bytes_max: 768 * MIB,
             process_memory_bytes_max: 8 * GIB,
+            process_reserve_bytes: 2 * GIB,
             value_bytes_max: 128 * MIB as u32,
             response_bytes_max: 160 * MIB as usize,
             database_bytes_max: 256 * GIB,

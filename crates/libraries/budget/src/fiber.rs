@@ -44,6 +44,8 @@ const STACK_BYTES: usize = 16 << 20;
 /// Deeper than this, allocations fail, which stops SQLite's recursion long before the stack ends.
 const STACK_USE_MAX: usize = 4 << 20;
 const IDLE_STACKS_MAX: usize = 1024;
+/// A stack that was used more deeply is not kept, since nothing counts an idle one.
+const IDLE_STACK_BYTES_MAX: usize = 128 << 10;
 /// How long a fiber runs before it lets other tasks have the thread.
 const SLICE: Duration = Duration::from_micros(200);
 /// An urgent fiber's slice is this part of its last wait for a thread.
@@ -107,6 +109,15 @@ impl Time {
     }
 }
 
+/// What a fiber's count of memory keeps from turn to turn.
+#[derive(Clone, Copy, Default)]
+struct Footprint {
+    /// The deepest that its stack has been seen. It counts until the fiber ends.
+    stack_bytes: usize,
+    /// How much it has grown since it last asked its budget.
+    unasked_bytes: i64,
+}
+
 /// One stretch of running on one thread.
 struct Turn<'a> {
     budget: &'a Arc<Budget>,
@@ -126,6 +137,7 @@ struct Turn<'a> {
     short_steps: Cell<u8>,
     unreported_bytes: Cell<i64>,
     allocated_bytes: Cell<i64>,
+    footprint: Cell<Footprint>,
     /// The thread's CPU time when the turn was first seen to be far past its slice.
     stuck_at: Cell<Option<Duration>>,
 }
@@ -148,6 +160,7 @@ impl<'a> Turn<'a> {
             short_steps: Cell::new(0),
             unreported_bytes: Cell::new(0),
             allocated_bytes: Cell::new(0),
+            footprint: Cell::default(),
             stuck_at: Cell::new(None),
         }
     }
@@ -215,6 +228,7 @@ struct Fiber<'a> {
     budget: &'a Arc<Budget>,
     cpu: &'a mut Duration,
     allocated_bytes: i64,
+    footprint: Footprint,
 }
 
 // SAFETY: the work is `Send`, and what it keeps on its stack while parked is tied to no thread (see above).
@@ -271,6 +285,7 @@ impl<'a> Fiber<'a> {
             is_urgent: self.is_urgent.into(),
             urgent_slice: self.urgent_slice,
             allocated_bytes: self.allocated_bytes.into(),
+            footprint: self.footprint.into(),
             ..Turn::new(self.budget)
         };
         let stopwatch = Stopwatch::start(turn.started);
@@ -282,9 +297,9 @@ impl<'a> Fiber<'a> {
             take_turn()
         };
         let used = stopwatch.stop();
-        self.allocated_bytes = turn.allocated_bytes.get();
+        (self.allocated_bytes, self.footprint) = (turn.allocated_bytes.get(), turn.footprint.get());
         *self.cpu += used;
-        self.budget.cpu_ns.fetch_add(used.as_nanos() as u64, Relaxed);
+        self.budget.add_cpu(used);
         (self.yielder, self.weight, self.time, self.is_urgent) =
             (turn.yielder.get(), turn.weight.get(), turn.time.get(), turn.is_urgent.get());
         self.is_writer |= turn.is_writer.get();
@@ -295,7 +310,9 @@ impl<'a> Fiber<'a> {
         let Some(done) = self.coroutine.take_if(|coroutine| coroutine.done()) else {
             return if turn.gave_way.get() { Stop::GaveWay } else { Stop::Waits };
         };
-        return_stack(done.into_stack());
+        if self.footprint.stack_bytes <= IDLE_STACK_BYTES_MAX {
+            return_stack(done.into_stack());
+        }
         Stop::Finished
     }
 }
@@ -370,6 +387,7 @@ pub async fn run_as<T: Send>(
         coroutine: Some(Coroutine::with_stack(stack, |yielder, ()| {
             with_turn(|turn| turn.yielder.set(yielder));
             work();
+            with_turn(|turn| turn.unreported_bytes.update(|it| it - turn.footprint.get().stack_bytes as i64));
         })),
         yielder: ptr::null(),
         weight: Weight::Light,
@@ -381,6 +399,7 @@ pub async fn run_as<T: Send>(
         budget,
         cpu,
         allocated_bytes: 0,
+        footprint: Footprint::default(),
     };
     let mut runner = Runner::default();
     let mut seat = fiber.seat_noting_queue(&mut runner, count_stack).await;
@@ -566,14 +585,24 @@ pub fn allocated() -> i64 {
 /// Counts memory taken, or given back if negative. False is a refusal, and nothing was counted.
 pub fn count_memory(bytes: i64) -> bool {
     let count = |turn: &Turn<'_>| {
-        let unreported = turn.unreported_bytes.get() + bytes;
-        let stack_depth = ptr::from_ref(&unreported).addr();
-        if bytes > 0
-            && (stack_depth < turn.stack_floor
-                || unreported > MEMORY_STEP && (!turn.budget.has_memory(unreported) || turn.is_overdue()))
-        {
+        let before = turn.footprint.get();
+        let stack_top = ptr::from_ref(&before).addr();
+        // Off a fiber the floor is zero, and so is this.
+        let stack_bytes =
+            (turn.stack_floor + STACK_USE_MAX).saturating_sub(stack_top).max(before.stack_bytes);
+        let growth = bytes + (stack_bytes - before.stack_bytes) as i64;
+        let (unreported, mut unasked_bytes) =
+            (turn.unreported_bytes.get() + growth, (before.unasked_bytes + growth).max(0));
+        if bytes > 0 && stack_top < turn.stack_floor {
             return false;
         }
+        if bytes > 0 && unasked_bytes > MEMORY_STEP {
+            if !turn.budget.has_memory(unreported) || turn.is_overdue() {
+                return false;
+            }
+            unasked_bytes = 0;
+        }
+        turn.footprint.set(Footprint { stack_bytes, unasked_bytes });
         turn.unreported_bytes.set(unreported);
         turn.allocated_bytes.update(|allocated| allocated + bytes);
         if unreported.abs() > MEMORY_STEP {

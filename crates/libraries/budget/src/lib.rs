@@ -7,6 +7,7 @@ mod allowance;
 mod budget;
 mod config;
 pub mod fiber;
+mod gaps;
 mod keepers;
 mod meter;
 pub mod spill;

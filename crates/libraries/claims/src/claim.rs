@@ -119,6 +119,11 @@ impl Claim {
         Self { key: Key::END, told: Columns::END, ..Self::on(table) }
     }
 
+    /// The same for any two in one tree that could overlap.
+    pub(crate) fn row(&self) -> u64 {
+        digest((self.table, self.key.root, self.key.parts[0]))
+    }
+
     pub(crate) fn widened(self) -> Self {
         Self { told: self.told | self.read, is_wide: true, ..self }
     }

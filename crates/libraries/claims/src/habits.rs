@@ -122,9 +122,7 @@ impl Habits {
         let mut deeds: Vec<(Deed, u32)> = Vec::new();
         for mark in &course.marks {
             deeds.clear();
-            for (deed, rows) in
-                course.done[mark.done..].iter().map(|it| it.seen_from(&course.values[..mark.values]))
-            {
+            for (deed, rows) in course.done[mark.done..].iter().map(|it| it.seen_from(mark, course)) {
                 match deeds.iter_mut().find(|(known, _)| *known == deed) {
                     Some((_, total)) => *total = total.saturating_add(rows),
                     None => deeds.push((deed, rows)),
@@ -141,10 +139,13 @@ enum Done {
 }
 
 impl Done {
-    fn seen_from(&self, values: &[u64]) -> (Deed, u32) {
+    fn seen_from(&self, mark: &Mark, course: &Course) -> (Deed, u32) {
         match *self {
             Self::Write(Claim { table, key, written: columns, .. }) => {
-                let is_familiar = key.parts().iter().all(|part| values.contains(part));
+                let is_familiar = key
+                    .parts()
+                    .iter()
+                    .all(|part| course.values.get(part).is_some_and(|at| *at < mark.values));
                 (Deed::Write { table, root: key.root, columns, is_familiar }, 0)
             }
             Self::Append(table, rows) => (Deed::Append(table), rows),
@@ -165,15 +166,16 @@ pub struct Course {
     pub point: Point,
     shapes: Vec<Shape>,
     marks: Vec<Mark>,
-    values: Vec<u64>,
+    /// Each with how many had come before it.
+    values: FxHashMap<u64, usize>,
     done: Vec<Done>,
 }
 
 impl Course {
     pub fn follow(&mut self, shape: Shape, claims: &[Claim], appends: Option<(Table, u32)>, values: &[u64]) {
         for &value in claims.iter().flat_map(|claim| claim.key.parts()).chain(values) {
-            if self.values.len() < VALUES_MAX && !self.values.contains(&value) {
-                self.values.push(value);
+            if let known @ ..VALUES_MAX = self.values.len() {
+                self.values.entry(value).or_insert(known);
             }
         }
         let writes = claims.iter().filter(|claim| !claim.written.is_empty()).map(|claim| Done::Write(*claim));
@@ -189,7 +191,7 @@ impl Course {
     }
 
     pub fn has_named(&self, claim: &Claim) -> bool {
-        claim.key.parts().iter().all(|part| self.values.contains(part))
+        claim.key.parts().iter().all(|part| self.values.contains_key(part))
     }
 
     pub fn has_passed(&self, point: Point) -> bool {

@@ -15,13 +15,17 @@
 //! | --- | --- |
 //! | `ticket` | what a stream holds, and how it waits |
 //! | `rowids` | gives out rowids in the convoy's order |
+//! | `door` | makes a crowd of large transactions take turns |
 //! | `order` | who is behind whom, and who must wait |
 //! | `member` | one transaction |
 //! | `habits`, `recent` | what transactions have gone on to do, and what they have lately written |
+//! | `held` | one transaction's claims, indexed |
 //! | `claim` | what a statement asks for |
 
 mod claim;
+mod door;
 mod habits;
+mod held;
 mod member;
 mod order;
 mod recent;

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::claim::{Claim, Columns, Statement, Table};
 use crate::habits::{Course, Deed, Habit};
+use crate::held::Held;
 use crate::recent::Recent;
 
 /// It keeps others waiting for so long after its last request, as the holder of the write lock does.
@@ -77,7 +78,7 @@ pub struct Member {
     pub is_in_convoy: bool,
     pub has_written: bool,
     pub reading_since: Instant,
-    pub claims: Vec<Claim>,
+    pub claims: Held,
     /// The running request's, with only the columns that it hasn't been told before.
     pub asked: Vec<Claim>,
     /// That request has waited for one that writes them.
@@ -101,7 +102,7 @@ impl Member {
             is_in_convoy: false,
             has_written: false,
             reading_since: now,
-            claims: Vec::new(),
+            claims: Held::default(),
             asked: Vec::new(),
             has_met_writer: false,
             tails: Vec::new(),
@@ -141,11 +142,11 @@ impl Member {
         }
         let covers =
             |old: &&Claim| (old.table, old.key) == (claim.table, claim.key) && old.is_wide >= claim.is_wide;
-        let (told, written) = (self.claims.iter().filter(covers))
+        let (told, written) = (self.claims.in_row_of(&claim).filter(covers))
             .fold((claim.told, claim.written), |new, old| {
                 (new.0.without(old.told), new.1.without(old.written))
             });
-        if !(told | written).is_empty() && self.claims.len() < CLAIMS_MAX {
+        if !(told | written).is_empty() && self.claims.all().len() < CLAIMS_MAX {
             self.claims.push(claim);
             self.asked.push(Claim { told, ..claim });
         }
@@ -202,16 +203,16 @@ impl Member {
         if claim.told.is_empty() {
             return Odds::No;
         }
-        if self.aim == Aim::Lock || self.claims.iter().any(|own| claim.is_spoiled_by(own)) {
+        if self.aim == Aim::Lock || self.claims.near(claim).any(|own| claim.is_spoiled_by(own)) {
             return Odds::Sure;
         }
         // What it writes by another key, or on a course that is new, is taken for the rows that it has read.
         let has_read = claim.shows_values()
             && self
                 .claims
-                .iter()
+                .near(claim)
                 .any(|own| own.shows_values() && own.read.meets(claim.read) && claim.shares_rows_with(own));
-        if has_read && self.claims.iter().any(|own| claim.may_lead_to(own)) {
+        if has_read && self.claims.near(claim).any(|own| claim.may_lead_to(own)) {
             return Odds::Sure;
         }
         if self.is_ending() {

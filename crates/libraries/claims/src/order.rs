@@ -2,6 +2,7 @@
 //!
 //! Invariants: `ahead` is transitive and never holds its own member, and a member waits only for one that is ahead of it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bit_set::BitSet;
@@ -15,9 +16,11 @@ use crate::member::{Aim, Member, Odds, State, Step};
 use crate::recent::Recent;
 
 /// A request then passes those that hold it up. It may yet have to wait for the write lock.
-const WAIT_MAX: Duration = Duration::from_secs(20);
-/// A transaction that hasn't written reads on once one ahead of it has sat idle for this long, or after five times that.
-const READER_PATIENCE: Duration = Duration::from_secs(1);
+pub const WAIT_MAX: Duration = Duration::from_secs(20);
+/// A transaction that hasn't written reads on once one ahead of it has sat idle for this long.
+pub const READER_PATIENCE: Duration = Duration::from_secs(1);
+/// It does so after this long in any case.
+pub const READER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A member is left room for at most so many rowids. One that may need more is waited for.
 const ROOM_MAX: u32 = 64;
 
@@ -26,6 +29,8 @@ pub struct Order {
     pub members: Slab<Member>,
     /// The slots of those that aren't whole.
     pub stepwise: BitSet,
+    /// The slots of those that wait to have claims, in order.
+    pub door: VecDeque<usize>,
     pub habits: Habits,
     pub recent: Recent,
     /// The highest rowids that members have committed, which the others' snapshots may lack.
@@ -57,12 +62,11 @@ impl Order {
         let is_active = writes
             || was_active
             || member.has_written && member.is_ending()
-            || !member.was_passed && !member.claims.is_empty() && !member.is_ending() && may_write();
-        if is_active && !was_active {
-            (member.is_active, member.reading_since) = (true, now);
-        }
-        if is_active {
-            self.fall_in(slot, was_active);
+            || !member.was_passed && !member.claims.all().is_empty() && !member.is_ending() && may_write();
+        if was_active {
+            self.fall_in(slot, true);
+        } else if is_active {
+            self.knock(slot, now);
         }
         self.wake_those_waiting_for(slot);
     }
@@ -71,7 +75,7 @@ impl Order {
     pub fn fall_in(&mut self, slot: usize, was_active: bool) {
         let member = &self.members[slot];
         let (claims, own_habit) =
-            (if was_active { &member.asked } else { &member.claims }, self.habit(member));
+            (if was_active { &member.asked } else { member.claims.all() }, self.habit(member));
         let (convoys, is_entering) = (Vec::from_iter(member.convoys(own_habit)), member.is_entering());
         let must_follow = |other: &Member| {
             if other.aim == Aim::Lock {
@@ -94,11 +98,15 @@ impl Order {
                 || member.is_in_convoy && other.is_in_convoy && shares_convoy && !is_late()
                 || claims.iter().any(|claim| {
                     counts(other.spoils(habit, claim), claim, other.is_in_convoy)
-                        || other.claims.iter().any(|told| told.is_spoiled_by(claim))
+                        || other.claims.near(claim).any(|told| told.is_spoiled_by(claim))
                 })
                 || is_entering
                     && !other.is_in_convoy
-                    && other.claims.iter().any(|told| counts(member.spoils(own_habit, told), told, true))
+                    && other
+                        .claims
+                        .all()
+                        .iter()
+                        .any(|told| counts(member.spoils(own_habit, told), told, true))
         };
         let mut ahead = member.ahead.clone();
         let mut consider = |(at, other): (usize, &Member)| {
@@ -124,6 +132,9 @@ impl Order {
 
     /// Whether the running request, which came at `asked_at`, may go on. If not, it is told when that may have changed.
     pub fn may_go_on(&mut self, slot: usize, asked_at: Instant, now: Instant) -> bool {
+        if self.waits_at_door(slot, now - asked_at, now) {
+            return false;
+        }
         if now > asked_at {
             self.pass_the_slow(slot, now - asked_at, now);
         }
@@ -205,7 +216,7 @@ impl Order {
                 let is_idle = |(at, other): (usize, &Member)| {
                     !slow.contains(&at) && other.has_idled_for(READER_PATIENCE, now)
                 };
-                waited >= 5 * READER_PATIENCE || ahead().any(is_idle)
+                waited >= READER_WAIT_MAX || ahead().any(is_idle)
             }
         };
         slow.into_iter().chain(gives_up.then_some(slot)).for_each(|at| self.withdraw(at));
@@ -213,6 +224,7 @@ impl Order {
 
     /// Takes away a member's place. Those that it was ahead of may now make it conflict.
     pub fn withdraw(&mut self, slot: usize) {
+        self.door.retain(|waiting| *waiting != slot);
         let member = &mut self.members[slot];
         member.was_passed = true;
         if std::mem::take(&mut member.is_active) {
@@ -233,6 +245,7 @@ impl Order {
     /// A request has left its transaction open.
     pub fn pause(&mut self, slot: usize, holds_lock: bool, now: Instant) {
         self.stepwise.insert(slot);
+        self.door.retain(|waiting| *waiting != slot);
         let member = &mut self.members[slot];
         let aim = if holds_lock { Aim::Lock } else { Aim::GoOn };
         (member.state, member.aim, member.is_whole) = (State::Idle(now), aim, false);
@@ -258,6 +271,9 @@ impl Order {
         // So a writer that is alone gets the rowid that SQLite would give.
         if self.stepwise.is_empty() {
             self.committed.clear();
+        }
+        if !self.door.is_empty() {
+            self.open_door(Instant::now());
         }
     }
 }

@@ -4,6 +4,7 @@ use rustc_hash::FxHashMap;
 use tidewell_core::Position;
 
 use crate::claim::{Claim, Columns, Shape, digest};
+use crate::held::Held;
 
 const SLOTS: usize = 8192;
 /// A row is busy if one of so many commits has written it.
@@ -38,11 +39,11 @@ fn slot(claim: &Claim, is_of_values: bool) -> usize {
 }
 
 impl Recent {
-    pub fn note_commit(&mut self, claims: &[Claim], position: Position) {
+    pub fn note_commit(&mut self, claims: &Held, position: Position) {
         self.last = self.last.max(position);
         let is_written =
-            |claim: &&Claim| !claim.written.is_empty() || claims.iter().any(|it| claim.may_lead_to(it));
-        for claim in claims.iter().filter(is_written) {
+            |claim: &&Claim| !claim.written.is_empty() || claims.near(claim).any(|it| claim.may_lead_to(it));
+        for claim in claims.all().iter().filter(is_written) {
             self.written_at[slot(claim, true)] = self.last;
             if claim.written.meets(Columns::EXISTENCE) {
                 self.written_at[slot(claim, false)] = self.last;

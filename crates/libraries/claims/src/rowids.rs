@@ -59,7 +59,7 @@ impl Order {
             self.members.iter().filter(is_unrelated).filter_map(|(_, it)| Some(it.taken(table)?.1));
         let mut last = self.committed.get(&table).copied().into_iter().chain(unrelated).fold(floor, follow);
         let mut ahead: Vec<_> = member.ahead.iter().map(|at| &self.members[at]).collect();
-        if let Some((lowest, _)) = member.taken(table) {
+        if let Some((lowest, _)) = member.taken(table).filter(|_| !ahead.is_empty()) {
             // It has left them their room already.
             let highest = ahead.iter().filter_map(|other| Some(other.taken(table)?.1)).fold(last, follow);
             return highest.max(lowest.saturating_sub(1)).checked_add(1);

@@ -78,9 +78,9 @@ impl Engine {
         self.0.budget.memory_bytes()
     }
 
-    /// The CPU time of all its requests so far, with those that are still running.
+    /// The CPU time of all its requests so far, with those that are still running. Work that ran again counts once.
     pub fn cpu_time(&self) -> Duration {
-        Duration::from_nanos(self.budget().cpu_ns.load(Relaxed))
+        self.budget().billed_cpu()
     }
 
     /// The CPU time of the longest turn whose length nothing foresaw, so that it held no seat of its team's.

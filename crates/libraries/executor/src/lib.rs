@@ -136,6 +136,11 @@ impl Executor {
         self.launch(task, Manner { is_patient: true, ..Manner::default() });
     }
 
+    /// How long its own threads have spent in tasks. Unlike their CPU time, that includes their waits for a core.
+    pub fn busy_time(&self) -> Duration {
+        if let Kind::Pool(pool) = &self.0 { pool.busy_time() } else { Duration::ZERO }
+    }
+
     /// Spinning is a waste while what arrives has to wait anyway.
     pub fn allow_spinning(&self, allowed: bool) {
         if let Kind::Pool(pool) = &self.0 {

@@ -3,6 +3,8 @@
 //! Keys that are given with a statement lead down cached interior pages, with no SQL run. That finds all the leaves of a
 //! plain insert, however many rows it has, and of an update by key that changes no index. Any other write then gets a trial,
 //! as the scout would give it. Each round's pages are asked for together.
+//!
+//! This is the request's own work. It runs on fibers and is billed, and it takes only memory that its database can spare.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,10 +13,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tidewell_budget::fiber;
+use tidewell_budget::Reservation;
+use tidewell_budget::fiber::{self, Rank};
 use tidewell_core::activity::Wait;
 use tidewell_core::{PageNo, ReadClass};
 use tidewell_engine::{Engine, Leaf, LeafSearch, Lookout, Lookups, Routes};
+use tidewell_hrana::Value;
 use tidewell_sql_text::{self as sql, Kind, Rows, Work};
 use tidewell_sqlite_file::{INDEX_LEAF, header};
 
@@ -22,7 +26,7 @@ use crate::rig::{Rig, Trial};
 
 /// A request with fewer rows is left to the lock's holder, whose routes take fewer calls, unless its database keeps missing.
 const ROWS_MIN: usize = 16;
-/// So much is looked at without giving the thread to others. The scout finds the rest.
+/// The scout finds the rest.
 const ROWS_MAX: usize = 4096;
 const TEXT_BYTES_MAX: usize = 2 << 20;
 /// By then the lock holder's more urgent reads would do better.
@@ -48,7 +52,7 @@ pub struct Leaves(Mutex<Known>);
 struct Known {
     /// The epoch and the schema's counter, for which these hold.
     schema: (u64, [u8; 4]),
-    shapes: FxHashMap<Box<str>, (usize, Arc<Lookups>)>,
+    shapes: FxHashMap<Box<str>, (usize, Arc<Lookups>, Reservation)>,
 }
 
 struct Write<'a> {
@@ -56,7 +60,37 @@ struct Write<'a> {
     rows: Option<Rows<'a>>,
 }
 
-impl Write<'_> {
+impl<'a> Write<'a> {
+    /// A request's first writes, and whether it needs no other pages than theirs. It runs on a fiber.
+    fn all_in(
+        work: Work<'a>,
+        stored: &'a BTreeMap<i32, Arc<str>>,
+        memory: &mut Reservation,
+    ) -> Option<(Vec<Self>, bool)> {
+        let (mut writes, mut is_all, mut rows, mut text_bytes, mut held_bytes) = (Vec::new(), true, 0, 0, 0);
+        for (index, (text, stmt)) in work.up_to(ROWS_MAX, (0, 0), stored).into_iter().enumerate() {
+            fiber::share_thread_at_times().ok()?;
+            text_bytes += text.len();
+            if rows >= ROWS_MAX || text_bytes > TEXT_BYTES_MAX {
+                return Some((writes, false));
+            }
+            let Some(sql) = sql::statements(text).next() else { continue };
+            let kind = Kind::of(sql);
+            is_all &= kind != Kind::Query;
+            if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) {
+                // Both lists double as they grow.
+                let values = memchr::memchr_iter(b',', sql.as_bytes()).count() + 2;
+                let bytes = 2 * (size_of::<Self>() + values * size_of::<Value>()) + sql.len();
+                held_bytes += bytes;
+                (memory.resize_if_spare(held_bytes) && fiber::may_allocate(bytes as i64)).then_some(())?;
+                let write = Self { trial: Trial { text, sql, kind, stmt, index }, rows: Rows::of(sql, stmt) };
+                rows += write.row_count();
+                writes.push(write);
+            }
+        }
+        Some((writes, is_all))
+    }
+
     fn shape(&self) -> (&str, usize) {
         self.rows.as_ref().map_or((self.trial.sql, 0), |rows| (rows.head, rows.width))
     }
@@ -82,25 +116,16 @@ impl Leaves {
         lookout: &Lookout,
         work: Work<'_>,
         stored: &BTreeMap<i32, Arc<str>>,
+        rank: Rank,
     ) -> bool {
-        let (mut writes, mut is_all, mut rows, mut bytes) = (Vec::new(), true, 0, 0);
-        for (index, (text, stmt)) in work.up_to(ROWS_MAX, (0, 0), stored).into_iter().enumerate() {
-            bytes += text.len();
-            if rows >= ROWS_MAX || bytes > TEXT_BYTES_MAX {
-                is_all = false;
-                break;
-            }
-            let Some(sql) = sql::statements(text).next() else { continue };
-            let kind = Kind::of(sql);
-            is_all &= kind != Kind::Query;
-            if matches!(kind, Kind::Insert | Kind::UpdateOrDelete) {
-                let write =
-                    Write { trial: Trial { text, sql, kind, stmt, index }, rows: Rows::of(sql, stmt) };
-                rows += write.row_count();
-                writes.push(write);
-            }
-        }
-        let keeps_missing = database.storage().keeps_missing();
+        let (keeps_missing, mut memory) =
+            (database.storage().keeps_missing(), Reservation::new(database.budget().clone()));
+        let listed = match keeps_missing || may_have_many_rows(work, stored) {
+            true => on_fiber(rank, database, || Write::all_in(work, stored, &mut memory)).await,
+            false => None,
+        };
+        let (writes, is_all) = listed.unwrap_or_default();
+        let rows = writes.iter().map(Write::row_count).sum::<usize>();
         // Otherwise the reads between two writes would use the wariness up.
         if rows > 0 || !keeps_missing {
             database.budget().wary_requests.update(Relaxed, Relaxed, |left| left.saturating_sub(1));
@@ -110,37 +135,52 @@ impl Leaves {
         }
         let _waiting = lookout.watch.waiting(Wait::Pages);
         let gathering = async {
-            let trials = self.follow_keys(database, &writes).await?;
+            let trials = self.follow_keys(rank, database, &writes).await?;
             try_out(database, lookout, trials).await
         };
         tokio::select! {
             biased;
-            gathered = gathering => gathered.is_some() && is_all && rows <= ROWS_MAX,
+            gathered = tidewell_admission::wait_in_line(gathering) => gathered.is_some() && is_all && rows <= ROWS_MAX,
             () = tidewell_executor::sleep_until(tokio::time::Instant::now() + PATIENCE) => false,
         }
     }
 
     /// Gives the statements that may need other pages too.
-    async fn follow_keys<'a>(&self, database: &Engine, writes: &[Write<'a>]) -> Option<Vec<Trial<'a>>> {
+    async fn follow_keys<'a>(
+        &self,
+        rank: Rank,
+        database: &Engine,
+        writes: &[Write<'a>],
+    ) -> Option<Vec<Trial<'a>>> {
         let (mut search, mut trials) = (LeafSearch::default(), Vec::new());
-        for (write, lookups) in writes.iter().zip(self.lookups(database, writes).await?) {
-            match (&write.rows, &lookups) {
-                (_, None) => {}
-                (None, Some(lookups)) => search.add(lookups.routes(write.trial.stmt), lookups.appends_to),
-                (Some(rows), Some(lookups)) => {
-                    for row in rows.values.chunks(rows.width).take(ROWS_MAX) {
-                        search.add(lookups.routes_by(|index| Some(&**row.get(index)?)), lookups.appends_to);
+        let (known, mut memory) =
+            (self.lookups(database, writes).await?, Reservation::new(database.budget().clone()));
+        let mut add = |routes, lookups: &Lookups| {
+            search.add(routes, lookups.appends_to);
+            (memory.resize_if_spare(search.bytes()) && fiber::share_thread_at_times().is_ok()).then_some(())
+        };
+        let add_all = || {
+            for (write, lookups) in writes.iter().zip(known) {
+                match (&write.rows, &lookups) {
+                    (_, None) => {}
+                    (None, Some(lookups)) => add(lookups.routes(write.trial.stmt), lookups)?,
+                    (Some(rows), Some(lookups)) => {
+                        for row in rows.values.chunks(rows.width).take(ROWS_MAX) {
+                            add(lookups.routes_by(|index| Some(&**row.get(index)?)), lookups)?;
+                        }
                     }
                 }
+                let updates = write.rows.as_ref().is_some_and(|rows| rows.updates);
+                if updates || !lookups.is_some_and(|it| it.is_plain_insert || it.is_plain_update) {
+                    trials.push(write.trial);
+                }
             }
-            let updates = write.rows.as_ref().is_some_and(|rows| rows.updates);
-            if updates || !lookups.is_some_and(|it| it.is_plain_insert || it.is_plain_update) {
-                trials.push(write.trial);
-            }
-        }
+            Some(())
+        };
+        on_fiber(rank, database, add_all).await?;
         for _ in 0..ROUNDS_MAX {
             let snapshot = database.storage().snapshot().ok()?;
-            let (leaves, has_missed) = search.advance(&*snapshot);
+            let (leaves, has_missed) = on_fiber(rank, database, || Some(search.advance(&*snapshot))).await?;
             snapshot.gather(leaves).await.then_some(())?;
             if !has_missed {
                 break;
@@ -163,7 +203,7 @@ impl Leaves {
         let mut new = Vec::<&Write>::new();
         let known = |known: &Known, write: &Write| {
             let (text, width) = write.shape();
-            known.shapes.get(text).filter(|(of, _)| *of == width).map(|(_, lookups)| lookups.clone())
+            known.shapes.get(text).filter(|(of, ..)| *of == width).map(|(_, lookups, _)| lookups.clone())
         };
         {
             let all = &mut *self.0.lock();
@@ -197,12 +237,28 @@ impl Leaves {
             for (write, lookups) in
                 new.iter().zip(learned).filter(|_| all.schema == schema).collect::<Vec<_>>()
             {
-                all.shapes.insert(write.shape().0.into(), (write.shape().1, lookups.into()));
+                let (text, width) = write.shape();
+                let memory = Reservation::exactly(database.budget(), text.len() + lookups.bytes())?;
+                all.shapes.insert(text.into(), (width, lookups.into(), memory));
             }
         }
         let all = self.0.lock();
         Some(writes.iter().map(|write| known(&all, write)).collect())
     }
+}
+
+/// Each statement has one row, or else one for each parenthesis at most. So most requests need no fiber to rule that out.
+fn may_have_many_rows(work: Work<'_>, stored: &BTreeMap<i32, Arc<str>>) -> bool {
+    let rows = |text: &str| memchr::memchr_iter(b'(', text.as_bytes()).take(ROWS_MIN).count().max(1);
+    work.up_to(ROWS_MIN, (0, 0), stored).into_iter().map(|(text, _)| rows(text)).sum::<usize>() >= ROWS_MIN
+}
+
+async fn on_fiber<T: Send>(
+    rank: Rank,
+    database: &Engine,
+    work: impl FnOnce() -> Option<T> + Send,
+) -> Option<T> {
+    fiber::run_as(rank, database.budget(), &mut Duration::default(), work).await.ok()?
 }
 
 /// Runs each statement on made-up pages, and gathers the real ones that it missed, until those lead no further.

@@ -39,9 +39,9 @@ impl Rig {
         Some(Self { connection, pretend, budget })
     }
 
-    /// Has one do some work on a fiber. It holds no snapshot afterwards.
+    /// Has one do some work of a request's on a fiber. It holds no snapshot afterwards.
     pub async fn lend<T: Send>(database: &Engine, work: impl FnOnce(&mut Self) -> T + Send) -> Option<T> {
-        let mut cpu = Duration::ZERO;
+        let mut cpu = scopeguard::guard(Duration::ZERO, |cpu| database.budget().add_cpu(cpu));
         let mut rig = Self::take(database, &mut cpu).await?;
         let outcome = fiber::run(&rig.budget.clone(), &mut cpu, || work(&mut rig)).await.ok()?;
         rig.keep(database);

@@ -34,7 +34,12 @@ pub type Reach = unsafe extern "C" fn(
     values: *mut *mut sqlite3_value,
 );
 
+/// Takes its own argument, and a table's root.
+pub type Lowest = unsafe extern "C" fn(argument: *mut c_void, root: u32) -> i64;
+
 unsafe extern "C" {
+    pub fn tidewell_schema_cookie(db: *mut sqlite3) -> u32;
+    pub fn tidewell_lowest_rowids(db: *mut sqlite3, lowest: Lowest, argument: *mut c_void);
     pub fn tidewell_note_effects(db: *mut sqlite3, reach: Option<Reach>);
     pub fn tidewell_note_paths(db: *mut sqlite3, touch: Option<Touch>, argument: *mut c_void);
     pub fn tidewell_leave_keys(db: *mut sqlite3, is_left: Option<IsLeft>, argument: *mut c_void);
@@ -48,6 +53,7 @@ unsafe extern "C" {
     pub fn tidewell_fifteen_digits(db: *mut sqlite3, scale: Scale, read: Read);
 
     pub fn tidewell_set_changes(db: *mut sqlite3, changes: i64, total_changes: i64);
+    pub fn tidewell_other_changes(db: *mut sqlite3) -> i64;
     pub fn tidewell_defers_keys(db: *mut sqlite3) -> c_int;
     pub fn tidewell_defer_keys(db: *mut sqlite3);
 

@@ -1,7 +1,9 @@
 //! What a transaction without the write lock has been asked and has answered, so that it can be run again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tidewell_budget::{Budget, Reservation};
 use tidewell_engine::{Reserved, Seed};
@@ -47,6 +49,8 @@ pub struct Entry {
     /// How many rows a query had given when something other than SQL stopped it.
     pub cut_at: Option<u64>,
     pub digest: [u8; 32],
+    /// What its last run was billed. The next run pays in its place.
+    pub cpu: Mutex<Duration>,
 }
 
 impl Transcript {

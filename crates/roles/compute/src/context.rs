@@ -11,11 +11,12 @@ use tidewell_node::Node;
 
 use crate::bulk::Bulk;
 use crate::metrics::Metrics;
-use crate::options::Options;
+use crate::options::{Options, Pools};
 
 pub struct Context {
     pub node: Arc<Node>,
     pub options: Options,
+    pub pools: Pools,
     pub log: LogClient,
     /// Only for surveys, and transactions that are too large for the log.
     pub store: Store,
@@ -31,14 +32,16 @@ impl Context {
         let wakes = node.network.sibling(wakes);
         wakes.route(Router::new());
         node.watch_network(wakes.clone());
+        let pools = options.pools();
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             store: Store::new(node.store()?.with_uploads_in_turn(), StoreOptions::default()),
             wakes,
-            bulk: Bulk::new(options.buffer_mb << 20),
+            bulk: Bulk::new(pools.buffer_bytes),
             metrics: Metrics::new(&node.metrics),
             node,
             options,
+            pools,
         }))
     }
 

@@ -58,15 +58,35 @@ async fn so_does_a_query_in_a_transaction_and_a_cursors() {
 
 #[tokio::test]
 async fn a_write_that_still_waits_for_the_lock_is_dropped_with_its_client() {
+    a_waiting_write_is_dropped(false).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_has_waited_for_a_claim_first() {
+    a_waiting_write_is_dropped(true).await;
+}
+
+async fn a_waiting_write_is_dropped(waits_for_claim: bool) {
     let cluster = start(&["--gateways", "1"]).await;
     let api = cluster.api();
     let shop = api.create("shop").await;
     shop.run("CREATE TABLE t (a)").await;
-    let mut holder = shop.stream();
+    let (mut holder, mut claimant) = (shop.stream(), shop.stream());
+    // It has no claims, since it takes the lock before any concurrent transaction has begun.
     holder.execute("BEGIN IMMEDIATE", &[]).await.unwrap();
+    if waits_for_claim {
+        claimant.execute("BEGIN CONCURRENT", &[]).await.unwrap();
+        claimant.execute("INSERT INTO t VALUES ('claimed')", &[]).await.unwrap();
+    }
+    let waits = async {
+        api.until_statements("shop", "lock", 1).await;
+        if waits_for_claim {
+            claimant.execute("ROLLBACK", &[]).await.unwrap();
+        }
+    };
     tokio::select! {
         answer = shop.execute("INSERT INTO t VALUES ('gone')", &[]) => panic!("{:?}", answer.err()),
-        () = api.until_statements("shop", "lock", 1) => {}
+        () = waits => {}
     }
     let abandoned = async || cluster.metric("gateway-1", "tidewell_gateway_abandoned_requests").await;
     eventually("the gateway sees the hang-up", async || abandoned().await == Some(1.0)).await;

@@ -45,6 +45,16 @@ pub enum Standing {
     Continues,
 }
 
+/// How far a request has got towards its database's write lock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// It is a writer that waits for its turn, and is dropped if its client goes.
+    InLine,
+    /// It has been given the lock, and runs to its end.
+    HasLocked,
+}
+
 pub struct Pass {
     tenant: Arc<Tenant>,
     may_turn_away: Cell<bool>,
@@ -52,8 +62,7 @@ pub struct Pass {
     is_on_trial: bool,
     is_late: bool,
     is_long: Cell<bool>,
-    awaits_lock: Cell<bool>,
-    has_locked: Cell<bool>,
+    phase: Cell<Phase>,
     leaves_open: Cell<bool>,
     keeps_lock: Cell<bool>,
     /// The work that went by while it was a member of the schedule, since it first had the lock.
@@ -76,8 +85,7 @@ impl Pass {
             is_on_trial: verdict == Verdict::Try,
             is_late: waited > LATE,
             is_long: false.into(),
-            awaits_lock: false.into(),
-            has_locked: false.into(),
+            phase: Phase::Running.into(),
             leaves_open: false.into(),
             keeps_lock: false.into(),
             turn: Cell::default(),
@@ -87,7 +95,18 @@ impl Pass {
 
     /// Its transaction has the write lock from an earlier request.
     pub fn inherit_lock(&self) {
-        self.has_locked.set(true);
+        self.phase.set(Phase::HasLocked);
+    }
+
+    fn has_locked(&self) -> bool {
+        self.phase.get() == Phase::HasLocked
+    }
+
+    /// Nothing takes it back from [`Phase::HasLocked`].
+    fn enter(&self, phase: Phase) {
+        if !self.has_locked() {
+            self.phase.set(phase);
+        }
     }
 
     /// Runs the request's work. `is_abandoned` is asked when a writer that hasn't begun gets to the front of its line.
@@ -97,12 +116,7 @@ impl Pass {
         is_abandoned: impl Fn() -> bool,
     ) -> Result<T, Denial> {
         let mut work = pin!(work);
-        let has_not_begun = |pass: &Self| {
-            pass.awaits_lock.get()
-                && pass.may_turn_away.get()
-                && !pass.is_long.get()
-                && !pass.has_locked.get()
-        };
+        let has_not_begun = |pass: &Self| pass.phase.get() == Phase::InLine && pass.may_turn_away.get();
         let watched = poll_fn(|context| {
             if PASS.with(has_not_begun) && is_abandoned() {
                 return Poll::Ready(Err(Denial::ClientGone));
@@ -123,7 +137,7 @@ impl Pass {
             return Err(Denial::NoCpu);
         }
         self.note_length();
-        if self.has_locked.get() {
+        if self.has_locked() {
             self.tenant.note_writer(self.turn.get(), self.keeps_lock.get());
         }
         Ok(())
@@ -159,26 +173,31 @@ pub fn leave_open(keeps_lock: bool) {
     _ = PASS.try_with(|pass| (pass.leaves_open.set(true), pass.keeps_lock.set(keeps_lock)));
 }
 
-/// Has the running request wait for its database's write lock, behind so many `ahead`.
-pub async fn wait_for_lock<T>(ahead: u32, lock: impl Future<Output = T>) -> T {
+/// Has the running request wait for something that it needs before it may write.
+pub async fn wait_in_line<T>(turn: impl Future<Output = T>) -> T {
+    _ = PASS.try_with(|pass| pass.enter(Phase::InLine));
+    let turn = turn.await;
+    _ = PASS.try_with(|pass| pass.enter(Phase::Running));
+    turn
+}
+
+/// Has it wait for its database's write lock, behind so many `ahead`. Only the lock's owner may call this.
+pub async fn wait_for_lock<T, E>(ahead: u32, lock: impl Future<Output = Result<T, E>>) -> Result<T, E> {
     let is_refused = |pass: &Pass| {
-        let is_new = pass.may_turn_away.get() && !pass.has_locked.get();
+        let is_new = pass.may_turn_away.get() && !pass.has_locked();
         // A trial is paid for only as it fails, so any number could join the lines meanwhile, and each waste its turn.
         if is_new && pass.is_on_trial && pass.tenant.has_mostly_long_writers() {
             pass.denial.set(Some(Denial::NoCpu));
         } else if is_new && pass.tenant.has_excessive_line(ahead) {
             pass.denial.set(Some(Denial::TooManyWriters));
         }
-        pass.awaits_lock.set(true);
         pass.denial.get().is_some()
     };
     if PASS.try_with(is_refused) == Ok(true) {
         return pending().await;
     }
     let _follower = PASS.try_with(|pass| pass.tenant.follow());
-    let lock = lock.await;
-    _ = PASS.try_with(|pass| (pass.awaits_lock.set(false), pass.has_locked.set(true)));
-    lock
+    wait_in_line(lock).await.inspect(|_| _ = PASS.try_with(|pass| pass.enter(Phase::HasLocked)))
 }
 
 /// Paces one fiber. Outside a pass it never waits.
@@ -323,7 +342,6 @@ impl Drop for Membership {
             schedule.leave(now, self.member, self.is_served);
             now.work
         });
-        _ = PASS
-            .try_with(|pass| pass.has_locked.get().then(|| pass.turn.update(|it| it + (left - self.joined))));
+        _ = PASS.try_with(|pass| pass.has_locked().then(|| pass.turn.update(|it| it + (left - self.joined))));
     }
 }

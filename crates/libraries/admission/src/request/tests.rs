@@ -12,6 +12,10 @@ fn pass(tenant: &Arc<Tenant>, standing: Standing) -> Pass {
     Pass::ask(tenant, standing, Duration::ZERO).unwrap()
 }
 
+async fn take_lock(ahead: u32, wait: impl Future<Output = ()>) {
+    wait_for_lock(ahead, wait.map(Ok::<_, ()>)).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_trial_ends_when_it_grows_long_unless_it_has_committed() {
     let trial = async |used, commits| {
@@ -65,9 +69,7 @@ async fn a_wait_counts_from_when_the_fiber_is_woken() {
 async fn a_trial_joins_no_line_of_long_writers() {
     let tenant = tenant();
     let write = async |is_on_trial| {
-        Pass { is_on_trial, ..pass(&tenant, Standing::Newcomer) }
-            .over(wait_for_lock(0, async {}), || false)
-            .await
+        Pass { is_on_trial, ..pass(&tenant, Standing::Newcomer) }.over(take_lock(0, async {}), || false).await
     };
     tenant.note_writer(10 * SHORT, false);
     assert_eq!(write(true).await, Ok(()));
@@ -80,15 +82,31 @@ async fn only_a_new_writer_that_has_not_begun_is_dropped_with_its_client() {
     let write = async |standing, locks: u32| {
         let work = async {
             for earlier in 1..locks {
-                wait_for_lock(earlier, async {}).await;
+                take_lock(earlier, async {}).await;
             }
-            wait_for_lock(1, tokio::task::yield_now()).await;
+            take_lock(1, tokio::task::yield_now()).await;
         };
         pass(&tenant(), standing).over(work, || true).await
     };
     assert_eq!(write(Standing::Newcomer, 1).await, Err(Denial::ClientGone));
     assert_eq!(write(Standing::Newcomer, 2).await, Ok(()));
     assert_eq!(write(Standing::Continues, 1).await, Ok(()));
+}
+
+#[tokio::test]
+async fn nothing_but_the_lock_keeps_a_writer_whose_client_has_gone() {
+    for earlier in ["claims", "long work", "a lock that was refused"] {
+        let work = async {
+            match earlier {
+                "claims" => wait_in_line(async {}).await,
+                "long work" => Runner::default().pause(2 * SHORT).await,
+                _ => _ = wait_for_lock(0, async { Err::<(), ()>(()) }).await,
+            }
+            take_lock(1, tokio::task::yield_now()).await;
+        };
+        let outcome = pass(&tenant(), Standing::Newcomer).over(work, || true).await;
+        assert_eq!(outcome, Err(Denial::ClientGone), "{earlier}");
+    }
 }
 
 #[tokio::test]

@@ -3,9 +3,13 @@
 mod crowd;
 mod team;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
+use std::task::Context;
+use std::time::{Duration, Instant};
 
 use nix::sys::statvfs::statvfs;
 use tidewell_hrana::{Error, code};
@@ -17,9 +21,11 @@ pub use self::team::{Team, Teams};
 use crate::allowance::Allowance;
 use crate::config::Config;
 use crate::fiber;
+use crate::gaps::Gaps;
 use crate::keepers::Keepers;
+use crate::stopwatch::Stopwatch;
 
-/// A database that holds less than this gets memory even when the process or its team is at its limit.
+/// A database that holds less than this gets memory from the reserve when the process or its team is at its limit.
 const LIGHT_BYTES: i64 = 16 << 20;
 /// The same, once such databases have let a team hold as much as the whole process may.
 const SLIGHT_BYTES: i64 = 4 << 20;
@@ -49,8 +55,13 @@ pub struct Budget {
     pub wary_requests: AtomicU32,
     pub guesses: Allowance,
     pub keepers: Keepers,
+    pub gaps: Gaps,
     /// What the turns that have ended took.
-    pub cpu_ns: AtomicU64,
+    cpu_ns: AtomicU64,
+    /// The part of that which went to work that was run again.
+    waived_ns: AtomicU64,
+    /// The most that the rest has been seen to be.
+    billed_ns: AtomicU64,
     /// What the longest took that far outran its slice with no seat of the team's.
     pub unseated_ns_max: AtomicU64,
     memory_bytes: AtomicI64,
@@ -83,7 +94,10 @@ impl Budget {
             wary_requests: WARY_REQUESTS.into(),
             guesses: Allowance::default(),
             keepers: Keepers::default(),
+            gaps: Gaps::default(),
             cpu_ns: 0.into(),
+            waived_ns: 0.into(),
+            billed_ns: 0.into(),
             unseated_ns_max: 0.into(),
             memory_bytes: 0.into(),
             spill_bytes: 0.into(),
@@ -110,6 +124,34 @@ impl Budget {
         self.seats.acquire().await.expect("the semaphore is never closed")
     }
 
+    pub fn add_cpu(&self, cpu: Duration) {
+        self.cpu_ns.fetch_add(cpu.as_nanos() as u64, Relaxed);
+    }
+
+    /// Work that took so much is about to run again.
+    pub fn waive_cpu(&self, cpu: Duration) {
+        self.waived_ns.fetch_add(cpu.as_nanos() as u64, Relaxed);
+    }
+
+    /// What its work has taken, but for what was waived. It never goes back, so it stands still until the second run has
+    /// caught up.
+    pub fn billed_cpu(&self) -> Duration {
+        let due = self.cpu_ns.load(Relaxed).saturating_sub(self.waived_ns.load(Relaxed));
+        Duration::from_nanos(self.billed_ns.fetch_max(due, Relaxed).max(due))
+    }
+
+    /// Counts the CPU time of work that needs no fiber, since each of its polls is short.
+    pub async fn count_cpu<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        let poll = |context: &mut Context<'_>| {
+            let stopwatch = Stopwatch::start(Instant::now());
+            let polled = work.as_mut().poll(context);
+            self.add_cpu(stopwatch.stop());
+            polled
+        };
+        poll_fn(poll).await
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         self.memory_bytes.load(Relaxed).max(0) as u64
     }
@@ -118,13 +160,16 @@ impl Budget {
         let wanted = self.memory_bytes.load(Relaxed) + more_bytes;
         let teams = (self.team.memory.held() as u64).saturating_add_signed(more_bytes);
         let all_max = self.config.process_memory_bytes_max;
-        let is_light = wanted < if teams <= all_max { LIGHT_BYTES } else { SLIGHT_BYTES };
+        let all = (self.team.memory.held_by_all() as u64).saturating_add_signed(more_bytes);
+        let reserve = self.config.process_reserve_bytes;
+        let has_reserve =
+            all.saturating_sub(reserve) <= all_max && teams.saturating_sub(reserve / 2) <= all_max;
+        let is_light = has_reserve && wanted < if teams <= all_max { LIGHT_BYTES } else { SLIGHT_BYTES };
         let fits_alone = wanted <= self.config.database_memory_bytes_max as i64;
-        let fits = fits_alone
-            && (is_light || teams + self.team.memory.held_by_all() as u64 + more_bytes as u64 <= all_max);
+        let fits = fits_alone && (is_light || teams + all <= all_max);
         if !fits {
             let is_crowded = if fits_alone {
-                (2 * wanted + LIGHT_BYTES) as u64 <= all_max
+                (2 * wanted + LIGHT_BYTES) as u64 <= all_max || !has_reserve && wanted < SLIGHT_BYTES
             } else {
                 self.is_crowded_out(fiber::allocated() + more_bytes)
             };
@@ -218,6 +263,14 @@ impl Reservation {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// As [`Self::resize`], for work that only saves time, and must leave its database's statements their memory.
+    pub fn resize_if_spare(&mut self, bytes: usize) -> bool {
+        let more = bytes.saturating_sub(self.bytes);
+        let is_spare =
+            || self.budget.memory_bytes() + more as u64 <= self.budget.config.database_memory_bytes_max / 4;
+        (more < Self::STEP_BYTES || is_spare()) && self.resize(bytes)
     }
 
     /// False is a refusal, and nothing changed.

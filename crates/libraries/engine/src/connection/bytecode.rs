@@ -1,7 +1,7 @@
 //! Lists a statement's program, for those that guess which pages it will read.
 
 use tidewell_hrana::{Stmt, Value};
-use tidewell_sqlite::Statement;
+use tidewell_sqlite::{Charge, Statement};
 
 use crate::connection::Connection;
 
@@ -15,9 +15,12 @@ pub struct Instruction {
 /// A statement's program, and a statement that has its parameters.
 pub fn explain(connection: &Connection, sql: &str) -> Option<(Statement, Vec<Instruction>)> {
     let mut explain = Statement::prepare(connection.handle(), &format!("EXPLAIN {sql}")).ok()?;
-    let mut program = Vec::new();
+    let (mut program, mut bytes, mut memory) = (Vec::new(), 0, Charge::default());
     while explain.step().ok()? {
         let (operands, detail) = ([2, 3, 4].map(|column| explain.integer(column)), explain.text(5));
+        // The list doubles as it grows.
+        bytes += 3 * size_of::<Instruction>() + detail.as_ref().map_or(0, String::len);
+        memory.set(bytes).ok()?;
         program.push(Instruction { name: explain.text(1)?, operands, detail: detail.unwrap_or_default() });
     }
     Some((explain, program))

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tidewell_budget::Reservation;
 use tidewell_claims::{Claim, Columns, Key, Shape, Statement, Table, digest};
 use tidewell_hrana::{Error, Stmt};
 use tidewell_sql_text::{Kind, ROWID_FUNCTION};
-use tidewell_sqlite::sys;
+use tidewell_sqlite::{SqliteError, sys};
 
 use super::lookups::{Lookups, Purpose, key_of};
 use super::{Connection, Numbering, Plan};
@@ -32,6 +33,7 @@ pub struct Footprint {
     /// Each with the lookup that has its key.
     claims: Vec<(Claim, Option<usize>)>,
     appends: Option<(Table, u32)>,
+    _memory: Option<Reservation>,
 }
 
 impl Footprint {
@@ -185,7 +187,9 @@ impl Footprints {
             }
         }
         footprint.shape = Shape(digest((&footprint.claims, Vec::from_iter(footprint.lookups.trees()))));
-        Ok(footprint)
+        let bytes = size_of::<Footprint>() + size_of_val(&footprint.claims[..]) + footprint.lookups.bytes();
+        let memory = Reservation::exactly(&connection.file().budget, bytes);
+        Ok(Footprint { _memory: Some(memory.ok_or_else(SqliteError::out_of_memory)?), ..footprint })
     }
 
     fn table_of(&self, connection: &Connection, root: u32) -> Result<u64, Error> {

@@ -123,7 +123,11 @@ impl tidewell_sqlite::Hooks for Hooks {
     }
 
     fn rowid_for(&self, row: i64) -> Option<i64> {
-        self.draw.borrow_mut().as_mut()?.rowid_for(row)
+        self.draw.borrow_mut().as_mut()?.rowid_for(row, &mut self.file.borrow_mut())
+    }
+
+    fn lowest_rowid(&self, cookie: [u8; 4], root: u32) -> Option<i64> {
+        self.file.borrow().lowest_rowid(cookie, root)
     }
 
     fn note_given_rowid(&self, rowid: &dyn Fn() -> i64) {

@@ -1,5 +1,7 @@
 //! The keys that a statement looks up, from its bytecode. With its arguments they make [`Routes`].
 
+use std::collections::BTreeMap;
+
 use tidewell_hrana::{Stmt, Value};
 use tidewell_sql_text as sql;
 use tidewell_sqlite_file::KeyPart;
@@ -13,6 +15,8 @@ const SQL_BYTES_MAX: usize = 4096;
 const LOOKUPS_MAX: usize = 16;
 /// A longer value is taken for content and not a key.
 const KEY_BYTES_MAX: usize = 512;
+/// The rest of a key is taken for unknown. A column can be in an index 2,000 times.
+const KEY_PARTS_MAX: usize = 8;
 
 /// These descend a tree on the statement's own account. Others go from an index's entry to its row.
 const SEEKS: [&str; 9] =
@@ -41,8 +45,8 @@ const SET_THIRD: [&str; 10] = [
 #[derive(Default)]
 pub struct Lookups {
     all: Vec<Lookup>,
-    /// Of the parameters, up to the last that is part of a key.
-    names: Vec<Option<String>>,
+    /// Of the parameters that are part of a key, by their indexes.
+    names: BTreeMap<usize, String>,
     /// It reads one row by a unique key. Each of its pages is named by the one before, so a scout could only follow.
     pub is_one_row: bool,
     /// It inserts one row, and its routes go into every tree that it searches.
@@ -92,12 +96,12 @@ impl Lookups {
         let searches = (0..own.0.len()).filter(|&at| INSERT_SEARCHES.contains(&&*own.0[at].name));
         let searches: Vec<_> = searches.take(LOOKUPS_MAX).collect();
         let lookups = Vec::from_iter(seeks.filter_map(|(at, ties)| own.lookup(at, ties)).take(LOOKUPS_MAX));
-        let numbers = lookups.iter().flat_map(|it| &it.key).filter_map(|(source, _)| match source {
-            Source::Parameter(number) => usize::try_from(*number).ok(),
+        let indexes = lookups.iter().flat_map(|it| &it.key).filter_map(|(source, _)| match source {
+            Source::Parameter(number) => usize::try_from(*number - 1).ok(),
             _ => None,
         });
         Self {
-            names: (0..numbers.max().unwrap_or(0)).map(|index| statement.parameter_name(index)).collect(),
+            names: indexes.filter_map(|index| Some((index, statement.parameter_name(index)?))).collect(),
             is_plain_update: count(&LOOPS) + count(&["Program", "IdxInsert", "IdxDelete", "VUpdate"]) == 0
                 && count(&["Insert"]) == 1
                 && count(&SEEKS) == 1
@@ -114,7 +118,18 @@ impl Lookups {
     }
 
     pub fn routes(&self, stmt: &Stmt) -> Routes {
-        self.routes_by(|index| argument_at(stmt, index, || self.names.get(index)?.as_deref()))
+        self.routes_by(|index| argument_at(stmt, index, || self.names.get(&index)))
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let of_part = |part: &(Source, Order)| match &part.0 {
+            Source::Constant(key) => size_of_val(part) + key.bytes(),
+            _ => size_of_val(part),
+        };
+        let of_lookup = |it: &Lookup| size_of_val(it) + it.key.iter().map(of_part).sum::<usize>();
+        let names = self.names.values().map(|name| size_of::<(usize, String)>() + name.len());
+        size_of::<Self>() + self.all.iter().map(of_lookup).chain(names).sum::<usize>()
     }
 
     /// The root of each tree that it looks into by a key, and why.
@@ -125,7 +140,7 @@ impl Lookups {
     /// The values with which every row begins that one of [`Self::trees`] finds, as far as they are known.
     pub(super) fn equal_key(&self, lookup: usize, stmt: &Stmt) -> impl Iterator<Item = Key> {
         let Lookup { key, equal_parts, .. } = &self.all[lookup];
-        let argument = |index| argument_at(stmt, index, || self.names.get(index)?.as_deref());
+        let argument = |index| argument_at(stmt, index, || self.names.get(&index));
         key.iter().take(*equal_parts).map_while(move |(source, _)| source.key(argument))
     }
 
@@ -229,7 +244,8 @@ impl Program<'_> {
             Some(order) => (self.source(at, register), order),
             None => (Source::Unknown, Order::default()),
         };
-        Some((root, registers.zip(orders).map(part).collect()))
+        let known = (0..).zip(orders).map(|(number, order)| order.filter(|_| number < KEY_PARTS_MAX));
+        Some((root, registers.zip(known).take(KEY_PARTS_MAX + 1).map(part).collect()))
     }
 
     /// A cursor's root, and the order of each of its key's columns, where that is a known one.
@@ -290,7 +306,7 @@ impl Program<'_> {
                 "Column" => return Source::Field { cursor: *first, field: *second as usize },
                 "Integer" => Some(Key::Integer(*first)),
                 "Int64" => detail.parse().ok().map(Key::Integer),
-                "String8" => Some(KeyPart::Text(detail.as_bytes()).into()),
+                "String8" if detail.len() <= KEY_BYTES_MAX => Some(KeyPart::Text(detail.as_bytes()).into()),
                 _ => None,
             };
             return constant.map_or(Source::Unknown, Source::Constant);

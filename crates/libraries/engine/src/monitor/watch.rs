@@ -1,8 +1,8 @@
 //! What one stream is doing now, as others can see it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -19,8 +19,6 @@ pub struct Watch {
     pub holds_lock: AtomicBool,
     /// Its open transaction has a place among those that overlap.
     pub has_claims: AtomicBool,
-    /// The rows that the running statement has stepped through.
-    pub rows_scanned: AtomicU64,
     is_cancelled: AtomicBool,
     cancelled: Notify,
 }

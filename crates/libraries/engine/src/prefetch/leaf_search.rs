@@ -1,6 +1,8 @@
 //! Follows the routes of many rows at once, a level at a time, as far as pages are cached.
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use tidewell_budget::fiber;
 use tidewell_core::PageNo;
 use tidewell_sqlite_file::Interior;
 
@@ -16,6 +18,7 @@ const SHORT_ENTRY_BYTES_MAX: usize = 100;
 pub struct LeafSearch {
     ways: Vec<Way>,
     rows: usize,
+    key_bytes: usize,
     /// The tables whose last leaf is among those sought.
     ends: Vec<u32>,
 }
@@ -43,6 +46,7 @@ impl LeafSearch {
             self.ends.push(root);
         }
         self.rows += 1;
+        let before = self.ways.len();
         self.ways.extend(routes.one_for_each_tree().map(|(at, descent)| Way {
             may_share: self.rows <= ROWS_BEFORE_SPLITS || descent.entry_bytes() > SHORT_ENTRY_BYTES_MAX,
             at,
@@ -50,15 +54,27 @@ impl LeafSearch {
             above: None,
             has_asked: false,
         }));
+        let parts = self.ways[before..].iter().flat_map(|way| &way.descent.key);
+        self.key_bytes += parts.map(|part| size_of_val(part) + part.0.bytes()).sum::<usize>();
+    }
+
+    /// The most memory that it holds, even as it advances.
+    pub fn bytes(&self) -> usize {
+        let of_way = 2 * (size_of::<Way>() + size_of::<Leaf>()) + 4 * size_of::<(PageNo, Option<Bytes>)>();
+        self.key_bytes + self.ways.len() * of_way
     }
 
     /// Gives the pages that have been come to since the last call, but for cached interior ones, and whether any is missing.
+    /// It runs on a fiber.
     pub fn advance(&mut self, snapshot: &dyn Snapshot) -> (Vec<Leaf>, bool) {
         let (mut leaves, mut has_missed) = (Vec::new(), false);
         // Most rows pass the same few pages.
         let mut seen = FxHashMap::with_capacity_and_hasher(2 * self.ways.len(), Default::default());
         let mut cached = |page: PageNo| seen.entry(page).or_insert_with(|| snapshot.cached(page)).clone();
         self.ways.retain_mut(|way| {
+            if fiber::share_thread_at_times().is_err() {
+                return false;
+            }
             for _ in 0..STEPS_MAX {
                 let Some(page) = existing(snapshot, way.at) else { break };
                 let parent = way.above.map(|(parent, _)| PageNo(parent));

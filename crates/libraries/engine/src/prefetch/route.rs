@@ -63,6 +63,16 @@ pub struct RowOfEntry {
     pub fields: Vec<(usize, Order)>,
 }
 
+impl Key {
+    /// The memory that it holds beside itself.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Integer(_) => 0,
+            Self::Text(bytes) | Self::Blob(bytes) => bytes.len(),
+        }
+    }
+}
+
 impl From<KeyPart<'_>> for Key {
     fn from(part: KeyPart<'_>) -> Self {
         match part {

@@ -64,6 +64,10 @@ pub struct Pool {
 }
 
 impl Pool {
+    pub fn busy_time(&self) -> Duration {
+        self.state.lock().busy
+    }
+
     pub fn start(awake_max: usize, spin_max: Duration, gives_way: bool) -> io::Result<Arc<Self>> {
         let state = State::new(Hogs::new((2 * awake_max + GROUPS_SPARE_THREADS).min(BLOCKED_MAX / 2)));
         let pool = Arc::new(Self {

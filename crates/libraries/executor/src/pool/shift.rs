@@ -36,7 +36,7 @@ struct Shift {
     /// How many it has run since then.
     tasks: u32,
     /// The group of the task that it has just run, and how long that took.
-    ran: Option<(TeamId, Duration)>,
+    ran: Option<(Option<TeamId>, Duration)>,
 }
 
 impl Shift {
@@ -82,7 +82,7 @@ impl Pool {
                     return self.retire(&desk);
                 }
                 (shift.now, shift.tasks) = (Instant::now(), shift.tasks + 1);
-                shift.ran = group.map(|group| (group, shift.now - started));
+                shift.ran = Some((group, shift.now - started));
                 if shift.now - shift.reviewed > REVIEW_EVERY {
                     self.review(&desk, &shift);
                     (shift.reviewed, shift.tasks) = (shift.now, 0);
@@ -104,7 +104,8 @@ impl Pool {
     fn choose(&self, desk: &Desk, shift: &mut Shift, spin: &mut Spin) -> Option<Runnable> {
         let (mut state, mut held) = (self.state.lock(), desk.held.lock());
         if let Some((group, took)) = shift.ran.take() {
-            state.queue.note_run(group, took);
+            state.busy += took;
+            group.into_iter().for_each(|group| state.queue.note_run(group, took));
         }
         state.place_arrivals(&mut held);
         let is_dedicated = state.has_company() && self.serves_busy_line(&state, &held);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Waker;
 use std::thread::Thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,8 @@ pub struct State {
     pub blocked: usize,
     /// And how many are stuck, in there or elsewhere.
     pub stuck: usize,
+    /// How long its tasks have run, by the wall clock.
+    pub busy: Duration,
     pub hogs: Hogs,
     pub watched: Vec<Watched>,
     /// The last to fall asleep is the first woken, since its cache is the warmest.
@@ -60,6 +62,7 @@ impl State {
             awake: 1,
             blocked: 0,
             stuck: 0,
+            busy: Duration::ZERO,
             hogs,
             watched: Vec::new(),
             asleep: Vec::new(),

@@ -42,6 +42,9 @@ pub trait Hooks: Any + Send {
     /// Such an `INSERT` has a row whose rowid the user chose, and `rowid` reads that.
     fn note_given_rowid(&self, rowid: &dyn Fn() -> i64);
 
+    /// The lowest rowid that SQLite may choose in the table that has this root under this counter of the schema.
+    fn lowest_rowid(&self, cookie: [u8; 4], root: u32) -> Option<i64>;
+
     /// Answers `vector_top_k`. The keys' memory goes on `charge`.
     fn nearest(
         &self,

@@ -44,6 +44,12 @@ unsafe extern "C" fn touch(handle: *mut c_void, root: u32, path: *const u32, len
     });
 }
 
+unsafe extern "C" fn lowest_rowid(handle: *mut c_void, root: u32) -> i64 {
+    // SAFETY: `use_patches` registered this pointer.
+    let handle = unsafe { &*handle.cast::<Handle>() };
+    handle.hooks.lowest_rowid(handle.schema_cookie(), root).unwrap_or(i64::MIN)
+}
+
 impl Handle {
     /// Says whether the main file is to hear of the path to each entry that is written.
     pub(super) fn note_paths(&self, notes: bool) {
@@ -76,10 +82,12 @@ impl Handle {
         unsafe { patches::tidewell_allow_strings(self.db, allows.into()) != 0 }
     }
 
-    /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt, and makes large writes cheaper.
+    /// Bounds the work of `LIKE`, `GLOB` and FTS5's `NEAR`, which SQLite can't interrupt, makes large writes cheaper, and
+    /// keeps new rows out of gaps.
     pub(super) fn use_patches(&self) {
-        // SAFETY: the connection is open, and has one owner.
+        // SAFETY: the connection is open and has one owner, and a handle never moves.
         unsafe {
+            patches::tidewell_lowest_rowids(self.db, lowest_rowid, ptr::from_ref(self).cast_mut().cast());
             patches::tidewell_guard_like(self.db, may_match);
             patches::tidewell_limit_near(self.db, NEAR_PHRASES_MAX);
             patches::tidewell_split_in_two(self.db, SPLIT_IN_TWO_FROM_PAGES);
@@ -91,6 +99,12 @@ impl Handle {
         self.runs_actions.set(runs);
         // SAFETY: the connection is open, and has one owner.
         unsafe { patches::tidewell_run_actions(self.db, runs.into()) }
+    }
+
+    /// The counter of the main schema that it has parsed, with its transaction's own changes.
+    pub fn schema_cookie(&self) -> [u8; 4] {
+        // SAFETY: the connection is open.
+        unsafe { patches::tidewell_schema_cookie(self.db) }.to_be_bytes()
     }
 
     pub fn runs_actions(&self) -> bool {
@@ -106,6 +120,15 @@ impl Handle {
                 changes: sys::sqlite3_changes64(self.db),
                 total_changes: sys::sqlite3_total_changes64(self.db),
             }
+        }
+    }
+
+    /// Rises with each row that a statement writes, whatever becomes of that statement.
+    #[inline]
+    pub fn rows_written(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe {
+            sys::sqlite3_total_changes64(self.db).wrapping_add(patches::tidewell_other_changes(self.db))
         }
     }
 

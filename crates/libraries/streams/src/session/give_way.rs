@@ -12,6 +12,7 @@ use tidewell_hrana::{Error, Stmt, StmtResult, StreamState};
 use tidewell_sql_text::{self as sql, Kind, Place, SessionState};
 
 use super::Stream;
+use super::bill::Cpu;
 use super::replay::{Setback, is_stale, rewind};
 use super::request::Request;
 use crate::cursor::Cursor;
@@ -30,6 +31,7 @@ pub(super) struct Start {
     state: SessionState,
     machine: StreamState,
     uncounted: Counts,
+    cpu: Cpu,
     answer_bytes: usize,
     commit_marks: usize,
     continues_transaction: bool,
@@ -64,6 +66,7 @@ impl Request<'_> {
             state: stream.state.clone(),
             machine,
             uncounted: stream.uncounted,
+            cpu: stream.bill.cpu(),
             answer_bytes: self.room.used_bytes(),
             commit_marks: stream.commit_marks.len(),
             continues_transaction: self.continues_transaction,
@@ -84,6 +87,7 @@ impl Request<'_> {
         let start =
             self.start.as_mut().filter(|_| self.must_run_again || answers_leave && stream.has_given_way())?;
         start.runs += 1;
+        stream.bill.waive_since(start.cpu);
         (stream.state, stream.machine, stream.uncounted) =
             (start.state.clone(), start.machine, start.uncounted);
         if stream.connection.as_mut().is_some_and(|connection| rewind(connection, &start.state).is_err()) {
@@ -114,7 +118,7 @@ impl Request<'_> {
         }
         let mut runs = 0;
         loop {
-            let traces = self.stream.held().traces();
+            let (traces, cpu_before) = (self.stream.held().traces(), self.stream.bill.cpu());
             let outcome = self.run_counting(statement, cursor.as_deref_mut(), &mut held_up_after(runs));
             if runs == RUNS_THAT_GIVE_WAY || !self.missed_the_lock(&outcome) {
                 return outcome;
@@ -122,6 +126,7 @@ impl Request<'_> {
             let connection = self.stream.held();
             connection.end_statement();
             connection.restore(traces);
+            self.stream.bill.waive_since(cpu_before);
             runs += 1;
         }
     }

@@ -106,14 +106,15 @@ impl Stream {
         };
         let may_have_news = step.aim == Aim::GoOn;
         {
-            let mut turn = std::pin::pin!(ticket.line_up(step));
+            let budget = stream.database.budget().clone();
+            let mut turn = std::pin::pin!(budget.count_cpu(ticket.line_up(step)));
             if futures::poll!(&mut turn).is_pending() {
                 let waits_at = listed.iter().find(|(_, kind, _)| !kind.may_begin()).or(listed.first());
                 stream.tracker.begin(waits_at.map_or("", |(text, ..)| text), Instant::now());
                 // Its statement finds any cancellation.
                 let turn = stream.lookout.watch.behind_others(turn);
                 // As in the lock's line, a write is dropped if its client hangs up meanwhile.
-                _ = if is_open { turn.await } else { tidewell_admission::wait_for_lock(0, turn).await };
+                _ = if is_open { turn.await } else { tidewell_admission::wait_in_line(turn).await };
             }
         }
         ScopeGuard::into_inner(stream).place.iter_mut().for_each(|place| place.may_have_news = may_have_news);

@@ -3,6 +3,7 @@
 //! A session borrows a connection when a request first needs one. It keeps it between requests only for a
 //! transaction or temporary objects. All else is in its [`SessionState`].
 
+mod bill;
 mod budget;
 mod closing;
 mod database;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use bill::Bill;
 pub use database::Database;
 pub use forgotten::ends_in_forgettable;
 use line_up::Place;
@@ -96,6 +98,7 @@ struct Stream {
     uncounted: Counts,
     /// The part of that which the usage has all the same, for a [budget]'s sake.
     counted_early: Counts,
+    bill: Bill,
     /// An earlier copy of the request may have been counted.
     is_repeat: bool,
     /// The last answer counts until the host has had time to write it out, and to count that.
@@ -111,6 +114,7 @@ impl Session {
             tracker: Tracker::new(database.monitor().clone(), lookout.clone()),
             machine: if state.in_transaction { Standing::Aborted } else { Standing::Autocommit }.into(),
             reason: String::new(),
+            bill: Bill::new(database.budget().clone()),
             manner: Manner::default(),
             has_lost_temp_objects: state.has_temp_objects,
             database,
@@ -140,6 +144,10 @@ impl Session {
     /// session's. An open transaction has lost its connection.
     pub fn inherit(&mut self, state: StreamState) {
         let standing = if state.standing == Standing::Open { Standing::Aborted } else { state.standing };
+        let is_undone = matches!(standing, Standing::Aborted | Standing::Ended);
+        if std::mem::take(&mut self.stream.state.may_commit_temp_objects) && !is_undone {
+            (self.stream.state.has_temp_objects, self.stream.has_lost_temp_objects) = (true, true);
+        }
         self.stream.stand(StreamState { standing, ..state }, "");
     }
 
@@ -206,6 +214,7 @@ impl Session {
         prefetch_to_write(&*self.stream.lookout);
         (self.cpu, self.stream.report, self.stream.is_closed) = Default::default();
         self.count_usage();
+        self.stream.bill.begin_request();
         self.stream.commit_marks.clear();
         self.stream.arrival = self.stream.database.pushers().now();
         self.stream.answer = None;
@@ -225,10 +234,11 @@ impl Session {
         if locks_first {
             self.stream.tracker.begin(work.first().unwrap_or_default(), Instant::now());
         }
+        let rank = if self.stream.keeps_writers_waiting() { Rank::UrgentWriter } else { Rank::Writer };
         let Stream { database, lookout, state, .. } = &self.stream;
         let has_leaves = access == Access::ReadWrite
             && Leaves::are_worth_gathering(database)
-            && Box::pin(database.leaves().gather(database, lookout, work, &state.stored_sql)).await;
+            && Box::pin(database.leaves().gather(database, lookout, work, &state.stored_sql, rank)).await;
         let lines_up = first == Some(Kind::BeginConcurrent) || self.stream.database.claims().is_used();
         let place = match lines_up && access == Access::ReadWrite {
             true => Box::pin(self.stream.line_up(work, &mut self.cpu)).await,
@@ -260,7 +270,7 @@ impl Session {
         };
         let is_urgent = match &early_lock {
             Some(lock) => lock.as_ref().is_ok_and(|lock| lock.is_awaited()),
-            None => self.stream.connection.as_ref().is_some_and(|it| it.file().keeps_writers_waiting()),
+            None => self.stream.keeps_writers_waiting(),
         };
         if is_urgent && !locks_first {
             self.stream.tracker.add_blocking();
@@ -302,12 +312,15 @@ impl Session {
     pub fn count_usage(&mut self) {
         if self.stream.uncounted.requests > 0 {
             self.stream.database.count(self.stream.uncounted.beyond(self.stream.counted_early));
-            self.waive_usage();
+            (self.stream.uncounted, self.stream.counted_early) = Default::default();
         }
     }
 
     /// The last request is to count for nothing, since another run of it may.
     pub fn waive_usage(&mut self) {
+        if !self.has_counted_early() {
+            self.stream.bill.waive_request(self.cpu);
+        }
         (self.stream.uncounted, self.stream.counted_early) = Default::default();
     }
 
@@ -399,6 +412,10 @@ impl Drop for Session {
 impl Stream {
     fn holds_write_lock(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.file().holds_write_lock())
+    }
+
+    fn keeps_writers_waiting(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.file().keeps_writers_waiting())
     }
 
     fn has_live_transaction(&self) -> bool {

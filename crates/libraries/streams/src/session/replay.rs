@@ -12,11 +12,12 @@
 use std::sync::Arc;
 
 use tidewell_budget::fiber::{self, Time};
-use tidewell_engine::{Access, Connection, Random, Reserved, Snapshot, WriteLock, busy, stale};
+use tidewell_engine::{Access, Connection, Counts, Random, Reserved, Snapshot, WriteLock, busy, stale};
 use tidewell_hrana::{DescribeResult, Error, Stmt, StmtResult, code};
 use tidewell_sql_text::{Kind, SessionState, Work, tokens};
 
 use super::Stream;
+use super::bill::Cpu;
 use super::request::Request;
 use super::run::{Run, describe};
 use super::statement::LIMIT_CODES;
@@ -81,27 +82,30 @@ impl Request<'_> {
         loop {
             let stream = &mut *self.stream;
             let mut answer = (has_room && stream.transcript.is_some()).then(|| Answer::new(form, None));
-            let traces = stream.held().traces();
+            let (traces, cpu_before) = (stream.held().traces(), stream.bill.cpu());
             fiber::set_time(if answer.is_some() { Time::Unread } else { Time::Running });
             let mut run = stream.run(&mut self.room, answer.as_mut());
             run.cursor = cursor.as_deref_mut();
             let (result, rowids, has_sent_rows) =
                 (run.attempt(text, kind, stmt), run.reserved, run.has_sent_rows);
+            self.rows = run.rows;
             let time = fiber::set_time(Time::Running);
             if let Err(error) = &result {
                 self.room.shrink_to(used_bytes);
                 let may_try_again = is_stale(error) && !has_sent_rows && !stream.held().file().has_given_way;
                 if may_try_again && stream.held().file().should_restart() {
                     stream.held().restore(traces);
+                    stream.bill.waive_since(cpu_before);
                     continue;
                 }
                 if may_try_again && stream.transcript.is_some() && !has_taken_lock {
                     has_taken_lock = true;
+                    stream.bill.waive_since(cpu_before);
                     stream.take_lock()?;
                     continue;
                 }
             }
-            stream.note((text, kind, stmt), time, rowids, answer, &result);
+            stream.note((text, kind, stmt), (time, cpu_before), rowids, answer, &result);
             return Ok(result);
         }
     }
@@ -115,12 +119,12 @@ impl Stream {
         if !has_room && self.held().file().is_tentative() && !self.has_given_way() {
             self.take_lock().map_err(|(Setback::Refused(error) | Setback::Lost(error))| error)?;
         }
-        let mut answer = Answer::new(Form::Description, None);
+        let (mut answer, cpu_before) = (Answer::new(Form::Description, None), self.bill.cpu());
         let described = describe(self.held(), sql, kind, &mut answer);
         let outcome = described.as_ref().map(|_| StmtResult::default()).map_err(Clone::clone);
         self.note(
             (sql, kind, &stmt),
-            Time::Running,
+            (Time::Running, cpu_before),
             Reserved::default(),
             has_room.then_some(answer),
             &outcome,
@@ -150,6 +154,7 @@ impl Stream {
             replayed: None,
             reserved: Reserved::default(),
             has_sent_rows: false,
+            rows: Counts::default(),
         }
     }
 
@@ -173,13 +178,17 @@ impl Stream {
     fn note(
         &mut self,
         (text, kind, stmt): (&str, Kind, &Stmt),
-        time: Time,
+        (time, cpu_before): (Time, Cpu),
         rowids: Reserved,
         answer: Option<Answer>,
         result: &Result<StmtResult, Error>,
     ) {
         if self.held().handle().is_autocommit() {
             return self.forget_transaction();
+        }
+        // A `ROLLBACK` that has failed has read and changed nothing. It alone runs tentatively without room in the transcript.
+        if kind == Kind::Rollback {
+            return;
         }
         // Rows bind it through SQLite's read lock, but an error or a description can come from the schema alone.
         let was_cut_short = result.as_ref().is_err_and(is_circumstantial);
@@ -214,6 +223,7 @@ impl Stream {
             rowids,
             cut_at: answer.cut_at,
             digest: answer.digest(result),
+            cpu: self.bill.since(cpu_before).into(),
         });
     }
 
@@ -226,7 +236,7 @@ impl Stream {
 
     /// Brings the transaction to the newest snapshot, and lends the lock to its next statement.
     pub(super) fn take_lock(&mut self) -> Result<(), Setback> {
-        let transcript = self.transcript.take().expect("only a transcript lets a transaction lock late");
+        let transcript = self.transcript.take().ok_or_else(|| self.lose(stale()))?;
         let connection = self.connection.as_mut().expect("a running statement has a connection");
         // From here on, `state` is what a setback must leave.
         let recorded = connection.record(&mut self.state);
@@ -343,6 +353,8 @@ impl Stream {
     /// Whether the statement answers as it did. The transaction keeps `lock` if it begins to write.
     fn replay(&mut self, entry: &Entry, lock: &mut Option<Box<dyn WriteLock>>) -> Result<bool, Error> {
         fiber::share_thread()?;
+        self.bill.waive(std::mem::take(&mut entry.cpu.lock()));
+        let cpu_before = self.bill.cpu();
         lock.take().into_iter().for_each(|lock| self.held().file().lend_write_lock(lock));
         let own_random = self.held().hooks().random.replace(Random::replaying(entry.seed).into());
         fiber::set_time(entry.time.map_or(Time::Running, Time::Fixed));
@@ -359,6 +371,7 @@ impl Stream {
             run.attempt(&entry.text, entry.kind, &entry.stmt)
         };
         fiber::set_time(Time::Running);
+        *entry.cpu.lock() = self.bill.since(cpu_before);
         let connection = self.held();
         connection.hooks().random.replace(own_random);
         connection.file().check()?;

@@ -65,6 +65,10 @@ pub(super) struct Request<'a> {
     pub unused: Option<Box<Unused>>,
     /// Why a temporary table was [refused](super::hiding). Its later statements would reach the real one, so they fail too.
     pub hiding: Option<Box<Error>>,
+    /// The index of the last script or other part that may have committed a change to temporary objects.
+    pub changed_temp_at: Option<u32>,
+    /// What the running statement's last try has read and written.
+    pub rows: Counts,
 }
 
 impl<'a> Request<'a> {
@@ -83,7 +87,7 @@ impl<'a> Request<'a> {
         let mut runs = 0;
         let (answer, room) = loop {
             stream.uncounted = Counts { requests: 1, ..Counts::default() };
-            let room = Room::new(stream.database.budget().clone());
+            let (room, cpu_before) = (Room::new(stream.database.budget().clone()), stream.bill.cpu());
             let mut request = Request {
                 stream: &mut *stream,
                 work,
@@ -106,6 +110,8 @@ impl<'a> Request<'a> {
                 foresight: None,
                 unused: None,
                 hiding: None,
+                changed_temp_at: None,
+                rows: Counts::default(),
             };
             let answer = respond(&mut request);
             let kept =
@@ -115,6 +121,7 @@ impl<'a> Request<'a> {
             }
             assert!(is_refusable && stream.report().commits == 0, "a request that has left a trace gave way");
             stream.go_back_to(&before, machine);
+            stream.bill.waive_since(cpu_before);
             stream.lookout.begin_request();
             (stream.kept, runs) = (kept, runs + 1);
         };
@@ -220,15 +227,19 @@ impl<'a> Request<'a> {
             self.stream.lookout.reach(self.index, place);
             self.run(sql, &discard, None).map(drop).map_err(|error| (place, error))
         });
-        let Some(last) = self.stream.commit_marks.last().copied().filter(|mark| mark.request == self.index)
-        else {
-            return result.map_err(|(_, error)| error);
-        };
+        let last = self.stream.commit_marks.last().copied().filter(|mark| mark.request == self.index);
         let seen = self.stream.report().seen;
-        if seen > last.position {
+        if last.is_some_and(|last| seen > last.position) {
             self.mark_commit(seen);
         }
-        result.map_err(|(place, error)| error.after_a_commit(place + 1))
+        let has_committed = last.is_some() || self.leaves_temp_changed();
+        result.map_err(|(place, error)| if has_committed { error.after_a_commit(place + 1) } else { error })
+    }
+
+    /// Whether the running script has changed temporary objects that a second run of it would find.
+    fn leaves_temp_changed(&self) -> bool {
+        self.changed_temp_at == Some(self.index)
+            && !matches!(self.work, Work::Pipeline([.., StreamRequest::Close]))
     }
 
     /// The running step's result stands only once `position` is durable.
@@ -270,7 +281,7 @@ impl<'a> Request<'a> {
 
     fn is_script_that_has_committed(&self) -> bool {
         self.index == 0
-            && self.stream.report().commits > 0
+            && (self.stream.report().commits > 0 || self.leaves_temp_changed())
             && matches!(self.work, Work::Pipeline(requests) if is_script_in_a_batch(requests))
     }
 
@@ -371,8 +382,7 @@ impl<'a> Request<'a> {
 
     /// Whether the stream could still be left as if the request had never come.
     pub fn has_left_no_trace(&self) -> bool {
-        let touched_temp = |connection: &Connection| connection.hooks().policy.touched_temp.get();
-        self.can_run_again() && !self.stream.connection.as_ref().is_some_and(touched_temp)
+        self.can_run_again() && !self.stream.has_touched_temp()
     }
 
     /// Whether closing its connection would undo all of it.
@@ -397,6 +407,10 @@ impl Stream {
         (self.state, self.machine) = (state.clone(), machine);
         (self.is_readonly_transaction, self.is_closed) = (false, false);
         self.drop_connection();
+    }
+
+    pub fn has_touched_temp(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.hooks().policy.touched_temp.get())
     }
 
     pub fn connect(&mut self, holds_lock: bool) -> Result<&mut Connection, Error> {
@@ -425,6 +439,7 @@ impl Stream {
         }
         let holds_write_lock = self.holds_write_lock();
         self.state.in_transaction = !self.is_autocommit();
+        self.state.may_commit_temp_objects = self.has_live_transaction() && self.has_touched_temp();
         let needs_connection =
             self.has_live_transaction() || self.state.has_temp_objects && self.connection.is_some();
         Outcome {

@@ -1,11 +1,10 @@
 //! One try at a statement: preparing it, stepping it and gathering its answer.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_budget::fiber;
 use tidewell_claims::Ticket;
-use tidewell_engine::{Connection, Draw, Mode, Numbering, Plan, Prepared, Reserved, stale};
+use tidewell_engine::{Connection, Counts, Draw, Mode, Numbering, Plan, Prepared, Reserved, stale};
 use tidewell_hrana::{Col, DescribeParam, DescribeResult, Error, Stmt, StmtResult};
 use tidewell_schema_changes::{alter, drops, migrations, schema};
 use tidewell_sql_text::{Counters, Kind, only_statement};
@@ -35,6 +34,8 @@ pub(super) struct Run<'a, 'b> {
     pub reserved: Reserved,
     /// Its cursor has sent rows, so there can be no other try.
     pub has_sent_rows: bool,
+    /// The rows that it has read and written, even if it has failed.
+    pub rows: Counts,
 }
 
 impl Run<'_, '_> {
@@ -140,6 +141,8 @@ impl Run<'_, '_> {
             connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, false);
         }
         connection.hooks().policy.mode.set(if kind == Kind::Vacuum { Mode::Vacuum } else { Mode::User });
+        let written_before = connection.handle().rows_written();
+        self.rows = Counts::default();
         let result = tidewell_sqlite::bind(&mut prepared.statement, stmt)
             .and_then(|()| self.step(&mut prepared, stmt.want_rows != Some(false)));
         self.connection.hooks().policy.mode.set(Mode::User);
@@ -147,13 +150,13 @@ impl Run<'_, '_> {
             self.connection.handle().set_flag(sys::SQLITE_DBCONFIG_ENABLE_FKEY, true);
         }
         let (steps, has_sorted) = prepared.statement.take_steps();
-        if let Some(lookout) = &self.connection.file().lookout {
-            // A loop's first row takes no step, and sorted rows take a second one.
-            let again =
-                result.as_ref().ok().filter(|_| has_sorted).map_or(0, |it| it.rows_read.saturating_sub(1));
-            lookout.watch.rows_scanned.store((steps + u64::from(steps > 0)).saturating_sub(again), Relaxed);
-        }
+        // A loop's first row takes no step, and sorted rows take a second one.
+        let returned = self.rows.rows_read;
+        let again = if has_sorted { returned.saturating_sub(1) } else { 0 };
+        self.rows.rows_read = returned.max((steps + u64::from(steps > 0)).saturating_sub(again));
         self.connection.put_back(prepared);
+        self.rows.rows_written =
+            self.connection.handle().rows_written().wrapping_sub(written_before).max(0) as u64;
         if result.is_ok() {
             // SQLite rolls back when memory runs out in a virtual table's own read, which may then carry on.
             let may_end = matches!(kind, Kind::Commit | Kind::Rollback | Kind::Savepoint);
@@ -192,7 +195,6 @@ impl Run<'_, '_> {
         let connection = &*self.connection;
         let handle = connection.handle();
         let counts_changes = matches!(kind, Kind::Insert | Kind::UpdateOrDelete);
-        let total_before = handle.counters().total_changes;
         let has_journal = connection.hooks().draw.borrow().as_ref().map(|draw| draw.has_journal);
         let mut has_row = connection.stepped(match has_journal {
             Some(has_journal) => statement.begin_with_journal(has_journal),
@@ -206,6 +208,7 @@ impl Run<'_, '_> {
         self.answer.iter_mut().for_each(|answer| answer.add_cols(&result.cols));
         while has_row && fits.is_ok() {
             result.rows_read += 1;
+            self.rows.rows_read += 1;
             if want_rows {
                 fits =
                     statement.row(self.room.free_bytes()).ok_or_else(too_large).and_then(|(row, bytes)| {
@@ -245,8 +248,7 @@ impl Run<'_, '_> {
             // The write is done, and must not be reported as failed.
             result.cols.clear();
         }
-        let Counters { last_insert_rowid, changes, total_changes } = handle.counters();
-        result.rows_written = (total_changes - total_before) as u64;
+        let Counters { last_insert_rowid, changes, .. } = handle.counters();
         result.affected_row_count = if counts_changes { changes as u64 } else { 0 };
         result.last_insert_rowid = (*kind == Kind::Insert).then_some(last_insert_rowid);
         Ok(result)

@@ -6,7 +6,7 @@ use std::time::Instant;
 use tidewell_budget::fiber;
 use tidewell_core::activity::Cost;
 use tidewell_engine::{Access, Counts, Report, WriteLock, is_hosts};
-use tidewell_hrana::{DescribeResult, Dialect, Error, Remains, Standing, Stmt, StmtResult, code};
+use tidewell_hrana::{DescribeResult, Dialect, Error, Remains, Standing, Stmt, StmtResult, Verb, code};
 use tidewell_sql_text::{self as sql, Kind, no_statement, only_statement};
 
 use super::CANCELLED;
@@ -50,12 +50,12 @@ impl Request<'_> {
             self.stream.abort(CANCELLED);
         }
         self.note_outcome((text, stmt), was_open, &result);
-        let (scanned, ended) = (watch.rows_scanned.swap(0, Relaxed), Instant::now());
-        let (rows_read, rows_written) = result.as_mut().map_or((scanned, 0), |result| {
-            result.rows_read = result.rows_read.max(scanned);
+        let (Counts { rows_read, rows_written, .. }, ended) =
+            (std::mem::take(&mut self.rows), Instant::now());
+        if let Ok(result) = &mut result {
+            (result.rows_read, result.rows_written) = (rows_read, rows_written);
             result.query_duration_ms = (ended - began).as_nanos() as u64 as f64 / 1e6;
-            (result.rows_read, result.rows_written)
-        });
+        }
         watch.holds_lock.store(self.stream.holds_write_lock(), Relaxed);
         let cpu_us = fiber::cpu_time_at(ended).saturating_sub(cpu_before).as_micros() as u64;
         let failures = result.is_err().into();
@@ -81,7 +81,10 @@ impl Request<'_> {
         began: Instant,
     ) -> Result<StmtResult, Error> {
         let early_lock = self.early_lock.take();
-        self.check_temp_objects()?;
+        // The `COMMIT` of an aborted transaction doesn't run, and its client must learn that nothing was stored.
+        if self.stream.machine.standing != Standing::Aborted || sql::verb(text) != Verb::Commit {
+            self.check_temp_objects()?;
+        }
         // This also stops the rest of a cancelled request, which must not end the transaction that was aborted.
         fiber::share_thread_at(began)?;
         let machine = self.stream.machine;
@@ -163,6 +166,10 @@ impl Request<'_> {
         }
         if commits > before.commits {
             self.mark_commit(seen);
+        }
+        let has_written = kind.may_write() || was_writing && kind != Kind::Rollback;
+        if result.is_ok() && is_autocommit && has_written && self.stream.has_touched_temp() {
+            self.changed_temp_at = Some(self.index);
         }
         self.stream.is_readonly_transaction &= !is_autocommit;
         self.stream.is_readonly_transaction |= kind == Kind::BeginReadOnly && result.is_ok();

@@ -453,3 +453,81 @@ fn visit(rng: &mut StdRng) -> (Vec<Stmt>, bool) {
         _ => (vec![pay], true),
     }
 }
+
+/// The rowids are 1 and 102, and then the second is deleted.
+async fn with_a_deleted_row_above_a_gap() -> TestDb {
+    let db = shop().await;
+    db.stream().script("CREATE TRIGGER ordering AFTER INSERT ON payments BEGIN INSERT INTO orders (account) VALUES (1); END").await;
+    db.stream().ok(PLACE).await;
+    let many = format!("INSERT INTO orders (account) VALUES {}", ["(1)"; 100].join(", "));
+    let mut undone = begun(&db, &[BEGIN, &many]).await;
+    let mut above = db.stream();
+    above.ok(BEGIN).await;
+    above.ok(PLACE).await;
+    undone.ok("ROLLBACK").await;
+    above.ok("COMMIT").await;
+    assert_eq!(db.stream().ok("DELETE FROM orders WHERE id > 1 RETURNING id").await, "102");
+    db
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_row_goes_into_a_gap_whose_upper_rows_were_deleted() {
+    let ways: [&[&str]; 4] = [
+        &[PLACE],
+        &[BEGIN, PLACE, "COMMIT"],
+        &["INSERT INTO orders (account) SELECT 1"],
+        &["INSERT INTO payments VALUES (1)"],
+    ];
+    for (way, pause) in ways.into_iter().flat_map(|way| [(way, Duration::ZERO), (way, 60 * SECOND)]) {
+        let db = with_a_deleted_row_above_a_gap().await;
+        sleep(pause).await;
+        begun(&db, way).await;
+        assert_eq!(db.stream().ok("SELECT id FROM orders").await, "1;102", "{way:?}");
+        let anew = "BEGIN; DROP TABLE orders; CREATE TABLE orders (id INTEGER PRIMARY KEY, account)";
+        db.stream().script(&format!("{anew}; {PLACE}; COMMIT; {PLACE}")).await;
+        assert_eq!(db.stream().ok("SELECT id FROM orders").await, "1;2", "{way:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "a gap was filled"]
+async fn nor_does_one_after_a_wake() {
+    let woken = TestDb::on(with_a_deleted_row_above_a_gap().await.storage, |_| {});
+    assert_eq!(woken.stream().ok(&format!("{PLACE} RETURNING id")).await, "102", "a gap was filled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_large_transactions_takes_turns_and_all_commit() {
+    const ROWS: u64 = 100;
+    const CLIENTS: u64 = 60;
+    let script = format!(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, n); {} INSERT INTO t SELECT i, 0 FROM n",
+        numbers(ROWS * CLIENTS)
+    );
+    let (db, open, most) = (TestDb::new(&script).await, Cell::new(0), Cell::new(0));
+    let client = async |number: u64| {
+        let update = |row| {
+            Stmt::new("UPDATE t SET n = n + 1 WHERE id = ?")
+                .with_args([((number * ROWS + row) as i64).into()])
+        };
+        let updates = Vec::from_iter((1..=ROWS).map(|row| StreamRequest::Execute { stmt: update(row) }));
+        let mut stream = begun(&db, &[BEGIN]).await;
+        stream.pipeline(&updates, Access::ReadWrite).await.unwrap();
+        open.update(|open| open + 1);
+        most.set(most.get().max(open.get()));
+        sleep(SECOND / 10).await;
+        open.update(|open| open - 1);
+        stream.ok("COMMIT").await;
+    };
+    side_by_side((0..CLIENTS).map(client)).await;
+    assert_eq!(db.stream().ok("SELECT sum(n) FROM t").await, (ROWS * CLIENTS).to_string());
+    assert!((10..=25).contains(&most.get()), "{} were open at once", most.get());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it stalled"]
+async fn a_thread_can_add_a_row_on_a_second_connection_inside_its_transaction() {
+    let db = shop().await;
+    let _own = begun(&db, &[BEGIN, PLACE]).await;
+    assert!(timed(db.stream().ok(PLACE)).await.1 < SECOND, "it stalled");
+}

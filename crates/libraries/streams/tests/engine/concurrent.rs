@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewell_engine::Access;
-use tidewell_hrana::{Stmt, Value, code};
+use tidewell_hrana::{Stmt, StreamRequest, Value, code};
 use tidewell_streams::Session;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -372,4 +372,25 @@ async fn a_table_with_no_room_for_another_column_takes_rows_once_rowids_are_rese
     let row = format!("({})", vec!["1"; 2000].join(", "));
     begun(&db, &["BEGIN CONCURRENT", &format!("INSERT INTO wide VALUES {row}, {row}"), "COMMIT"]).await;
     assert_eq!(db.stream().ok("SELECT rowid FROM wide").await, "1;2");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_fails_past_the_transcripts_room_leaves_its_transaction_whole() {
+    let long = "x".repeat(4 << 20);
+    for failing in ["ROLLBACK SAVEPOINT a", "ROLLBACK TO a", "COMMIT a b", "BEGIN", "SELECT a", "PRAGMA a a"]
+    {
+        for describes in [false, true] {
+            let db = TestDb::new(BANK).await;
+            let mut stream = begun(&db, &["BEGIN CONCURRENT", "UPDATE account SET n = 5 WHERE id = 1"]).await;
+            overtake(&db).await;
+            stream.run(Stmt::new(format!("{failing} /* {long} */"))).await.expect_err(failing);
+            if describes {
+                let describe =
+                    StreamRequest::Describe { sql: Some("SELECT n FROM account".into()), sql_id: None };
+                stream.request(describe).await.expect(failing);
+            }
+            stream.ok("COMMIT").await;
+            assert_eq!(db.stream().ok("SELECT n FROM account").await, "5;0;1", "{failing}");
+        }
+    }
 }

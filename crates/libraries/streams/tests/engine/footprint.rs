@@ -1,7 +1,8 @@
 //! Whatever a request makes the engine allocate stays near its database's limit. The whole heap is counted, so a
 //! structure that nobody has charged shows here.
 
-use tidewell_hrana::StreamRequest;
+use tidewell_budget::fiber;
+use tidewell_hrana::{Stmt, StreamRequest};
 
 use crate::heap::{allowed_bytes, peak_bytes};
 use crate::host::{Client, TestDb};
@@ -91,4 +92,50 @@ async fn no_statement_has_all_of_its_tokens_listed() {
         })
     };
     assert_modest(shapes.into_iter().flat_map(fill)).await;
+}
+
+#[tokio::test]
+async fn the_keys_of_a_wide_index_take_little() {
+    let index = format!("CREATE INDEX wide ON w ({})", ["a"; 1000].join(","));
+    let rows = Stmt::new(format!("INSERT INTO w VALUES {}", ["(?1)"; 100].join(",")))
+        .with_args(["x".repeat(500).as_str().into()]);
+    let literals = (0..8).map(|number| Stmt::new(format!("INSERT INTO w VALUES ('{number:04000}')")));
+    let last_parameters =
+        (0..32).map(|number| Stmt::new(format!("DELETE FROM w WHERE a = ?32766 -- {number}")));
+    for (name, statements) in [
+        ("rows", vec![rows]),
+        ("a default", vec![Stmt::new("INSERT INTO w DEFAULT VALUES")]),
+        ("literals", literals.collect()),
+        ("parameters", last_parameters.collect()),
+    ] {
+        let table = format!("CREATE TABLE w (a DEFAULT '{}' CHECK (length(a) < 100))", "x".repeat(100_000));
+        let db = TestDb::on(TestDb::new(&format!("{table}; {index}")).await.storage, |config| {
+            config.database_memory_bytes_max = LIMIT_BYTES as u64
+        });
+        db.stream().ok("BEGIN CONCURRENT").await;
+        let peak = peak_bytes(async {
+            for stmt in statements {
+                db.stream().run(stmt).await.expect_err(name);
+            }
+        });
+        let peak = peak.await;
+        assert!(peak < allowed_bytes(LIMIT_BYTES, ""), "{name}: {} MiB", peak >> 20);
+    }
+}
+
+#[tokio::test]
+async fn memory_that_grows_slowly_is_refused_too() {
+    let db =
+        TestDb::with("CREATE TABLE t (a)", |config| config.database_memory_bytes_max = LIMIT_BYTES as u64)
+            .await;
+    let mut held = tidewell_sqlite::Charge::default();
+    let grow = || {
+        let is_refused = (0..4 * LIMIT_BYTES).step_by(32 << 10).any(|bytes| {
+            fiber::block_on(tokio::task::yield_now()).unwrap();
+            held.set(bytes).is_err()
+        });
+        drop(held);
+        is_refused
+    };
+    assert!(fiber::run(db.database.budget(), &mut Default::default(), grow).await.unwrap());
 }

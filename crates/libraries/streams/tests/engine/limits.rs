@@ -265,3 +265,36 @@ async fn the_end_of_the_disk_is_kept_for_small_spills() {
     assert_eq!(db.stream().fails(&insert(3000)).await, code::SQLITE_FULL);
     db.stream().ok(&insert(300)).await;
 }
+
+#[tokio::test]
+async fn a_schema_cannot_outgrow_what_an_export_takes() {
+    let view = |name: &str| format!("CREATE VIEW {name} AS SELECT /* {} */ 1", "x".repeat(23_000_000));
+    let db = TestDb::new(&format!("{}; {}", view("a"), view("b"))).await;
+    let mut stream = db.stream();
+    let error = stream.run(Stmt::new(view("c"))).await.unwrap_err();
+    assert_eq!(
+        (&*error.code, &*error.message),
+        (code::SQLITE_FULL, "the database's schema would be over 64 MiB")
+    );
+    stream.script(&format!("BEGIN; {}; DROP VIEW a; COMMIT", view("c"))).await;
+    assert_eq!(stream.ok("SELECT name FROM sqlite_schema").await, "b;c");
+}
+
+#[tokio::test]
+async fn the_time_limit_stops_a_rank_within_its_call() {
+    let script = format!(
+        "CREATE VIRTUAL TABLE docs USING fts5 (body); INSERT INTO docs VALUES ('{}')",
+        "a ".repeat(2000)
+    );
+    let db = TestDb::on(TestDb::new(&script).await.storage, |config| {
+        config.statement_time_max = std::time::Duration::from_millis(100)
+    });
+    // The whole call would take 2,000 times the square of the phrases, which is about a minute's work.
+    let rank = format!("SELECT bm25(docs) FROM docs WHERE docs MATCH '{}'", "a ".repeat(4000));
+    let mut stream = db.stream();
+    assert_eq!(stream.fails(&rank).await, code::SQLITE_INTERRUPT);
+    assert!(
+        db.database.longest_unseated_turn() < std::time::Duration::from_secs(5)
+            && stream.report().cpu.as_secs() < 5
+    );
+}

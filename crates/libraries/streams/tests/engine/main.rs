@@ -22,6 +22,7 @@ mod kept_rows;
 mod leaves_first;
 mod limits;
 mod math;
+mod meter;
 mod patterns;
 mod prefetch;
 mod protection;

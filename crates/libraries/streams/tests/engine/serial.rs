@@ -3,7 +3,7 @@
 //! Every answer, even in a transaction that was rolled back, must be what plain SQLite gives at the position where the
 //! transaction says that it ran. `SERIAL_SEEDS=0..1000` chooses the seeds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -144,24 +144,51 @@ fn as_chosen(template: &str, result: &Result<StmtResult, Error>) -> String {
     sql
 }
 
+/// For `entry`, by the schema's version: the rowid above its last gap. No later row goes below that.
+type Gaps = BTreeMap<i64, i64>;
+
+fn schema_version(plain: &Connection) -> i64 {
+    plain.pragma_query_value(None, "schema_version", |row| row.get(0)).unwrap()
+}
+
+fn next_entry(plain: &Connection, gaps: &Gaps) -> i64 {
+    let next: i64 =
+        plain.query_row("SELECT coalesce(max(id), 0) + 1 FROM entry", [], |row| row.get(0)).unwrap();
+    next.max(gaps.get(&schema_version(plain)).copied().unwrap_or(next))
+}
+
 /// Runs the transaction on a copy of the model, which it replaces if the transaction committed.
-fn check(model: &mut Vec<u8>, transaction: &Transaction, jobs: &mut BTreeSet<i64>, seed: u64) {
+fn check(
+    model: &mut Vec<u8>,
+    transaction: &Transaction,
+    jobs: &mut BTreeSet<i64>,
+    gaps: &mut Gaps,
+    seed: u64,
+) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, &model).unwrap();
     let plain = Connection::open(&file).unwrap();
     plain.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY").unwrap();
     let story: Vec<_> = transaction.steps.iter().map(|(sql, _)| sql).collect();
-    let mut own_jobs = BTreeSet::new();
+    let (mut own_jobs, mut own_gap, version) = (BTreeSet::new(), None, schema_version(&plain));
     for (template, result) in &transaction.steps {
         let context = format!("seed {seed}, at {}: {template} in {story:#?}", transaction.base);
         let table = template.split_once("INTO ").map(|(_, rest)| rest.split(' ').next().unwrap());
+        let mut next = if table == Some("entry") { next_entry(&plain, gaps) } else { 0 };
         for row in result.iter().filter(|_| template.contains("{id}")).flat_map(|result| &result.rows) {
             let (table, id) = (table.unwrap(), row[0].as_integer().unwrap());
             let taken = plain_answer(&plain, &format!("SELECT 1 FROM {table} WHERE rowid >= {id}"));
             assert_eq!(taken, Ok(Vec::new()), "rowid {id} was taken, or came late; {context}");
             own_jobs.extend((table == "job").then_some(id));
+            if table == "entry" {
+                assert!(id >= next, "rowid {id} is in a gap; {context}");
+                own_gap = (id > next && schema_version(&plain) == version).then_some(id).or(own_gap);
+                next = id + 1;
+            }
         }
-        let expected = plain_answer(&plain, &as_chosen(template, result));
+        let sql = as_chosen(template, result);
+        let sql = sql.replace("entry (account, v) SELECT", &format!("entry (id, account, v) SELECT {next},"));
+        let expected = plain_answer(&plain, &sql);
         let told = result.as_ref().map(|it| it.rows.clone()).map_err(|error| error.message.clone());
         // An insert that fails leaves its rowid behind, and the model wasn't told that one.
         let knows_rowid = plain.last_insert_rowid() >= 0;
@@ -181,6 +208,7 @@ fn check(model: &mut Vec<u8>, transaction: &Transaction, jobs: &mut BTreeSet<i64
         assert!(plain.is_autocommit() && own_jobs.is_disjoint(jobs), "seed {seed}: {story:#?}");
         let stored = plain_answer(&plain, "SELECT id FROM job").unwrap();
         jobs.extend(stored.iter().filter_map(|row| row[0].as_integer()));
+        gaps.extend(own_gap.map(|id| (version, id)));
         *model = std::fs::read(&file).unwrap();
     }
 }
@@ -215,10 +243,10 @@ async fn run_seed(seed: u64) {
         side_by_side((0..CLIENTS).map(client)).await.into_iter().unzip();
     let mut transactions: Vec<_> = transactions.into_iter().flatten().collect();
     transactions.sort_by_key(|transaction| (transaction.base, transaction.has_committed));
-    let mut jobs = BTreeSet::new();
+    let (mut jobs, mut gaps) = (BTreeSet::new(), Gaps::new());
     for transaction in &transactions {
         assert_eq!(transaction.base, position, "seed {seed}: each commit takes the next position");
-        check(&mut model, transaction, &mut jobs, seed);
+        check(&mut model, transaction, &mut jobs, &mut gaps, seed);
         position += u64::from(transaction.has_committed);
     }
     assert!(contents(&db.storage.file()) == contents(&model), "seed {seed}: the stored rows differ");

@@ -224,3 +224,26 @@ async fn sqlites_own_temporary_tables_tie_no_stream_to_its_connection() {
         assert_eq!(resumed.ok("SELECT count(*) FROM temp.sqlite_schema").await, "0");
     }
 }
+
+#[tokio::test]
+async fn a_script_that_has_changed_temporary_rows_is_not_told_that_it_did_nothing() {
+    for (start, expected, staged) in [
+        ("INSERT INTO staged VALUES (1)", code::OUTCOME_UNKNOWN, "1"),
+        ("BEGIN; INSERT INTO staged VALUES (1); COMMIT", code::OUTCOME_UNKNOWN, "1"),
+        ("SAVEPOINT s; INSERT INTO staged VALUES (1); RELEASE s", code::OUTCOME_UNKNOWN, "1"),
+        ("BEGIN; INSERT INTO staged VALUES (1); ROLLBACK", code::UNAVAILABLE, "0"),
+        ("SELECT * FROM staged", code::UNAVAILABLE, "0"),
+    ] {
+        let db = TestDb::new("CREATE TABLE t (a)").await;
+        let mut stream = db.stream();
+        stream.ok("CREATE TEMP TABLE staged (a)").await;
+        db.conditions.lock().fails_commits = true;
+        let sql = Some(format!("{start}; INSERT INTO t VALUES (1)"));
+        let error = stream.request(StreamRequest::Sequence { sql, sql_id: None }).await.expect_err(start);
+        assert_eq!(
+            (&*error.code, &*stream.ok("SELECT count(*) FROM staged").await),
+            (expected, staged),
+            "{start}"
+        );
+    }
+}

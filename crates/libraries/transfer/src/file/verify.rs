@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+pub use tidewell_sqlite_file::SCHEMA_BYTES_MAX;
+
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tidewell_core::{PageNo, mix};
-use tidewell_sqlite_file::{Payload, TreePage};
+use tidewell_sqlite_file::{Payload, SCHEMA_ROW_BYTES, TreePage};
 
 use super::evaluate::Doubts;
 use super::index::{self, Rules};
@@ -24,7 +26,6 @@ use crate::threads::in_parallel;
 
 /// SQLite's own limit.
 pub const DEPTH_MAX: u32 = 20;
-pub const SCHEMA_BYTES_MAX: u64 = 64 << 20;
 
 /// How much of a schema has been gathered in memory.
 #[derive(Default)]
@@ -32,7 +33,8 @@ pub(super) struct SchemaBytes(AtomicU64);
 
 impl SchemaBytes {
     pub(super) fn count(&self, row: &Payload<'_>) -> Result<(), Error> {
-        if self.0.fetch_add(row.total_bytes + 512, Relaxed) + row.total_bytes > SCHEMA_BYTES_MAX {
+        if self.0.fetch_add(row.total_bytes + SCHEMA_ROW_BYTES, Relaxed) + row.total_bytes > SCHEMA_BYTES_MAX
+        {
             return Err(Error::Invalid(format!(
                 "the database's schema is over {} MiB",
                 SCHEMA_BYTES_MAX >> 20

@@ -58,7 +58,7 @@ impl Activity {
                     "the database has {REQUESTS_MAX} requests in progress"
                 )));
             }
-            let spent = || commons.buffered_bytes.load(Relaxed) > claim.context.options.buffer_mb << 20;
+            let spent = || commons.buffered_bytes.load(Relaxed) > claim.context.pools.buffer_bytes;
             if self.buffered_bytes > BUFFERED_BYTES_MAX
                 || (self.buffered_bytes > BUFFERED_BYTES_SMALL && spent())
             {

@@ -24,9 +24,10 @@ pub struct Commons {
 }
 
 impl Commons {
-    pub fn new(Context { node, options, metrics, .. }: &Context) -> anyhow::Result<Arc<Self>> {
+    pub fn new(Context { node, pools, metrics, .. }: &Context) -> anyhow::Result<Arc<Self>> {
         let engine = Config {
-            process_memory_bytes_max: options.sql_memory_mb << 20,
+            process_memory_bytes_max: pools.sql_bytes,
+            process_reserve_bytes: pools.sql_reserve_bytes,
             prefetch_meter: Some(Arc::new(Meter::new(&node.metrics))),
             make_file: tidewell_node::nameless_file,
             ..Config::new(&node.args.data_dir)

@@ -10,6 +10,8 @@ const WINDOW: Duration = Duration::from_secs(5);
 pub struct Reading {
     pub at: Instant,
     pub cpu: Duration,
+    /// The threads' time in tasks. On a machine that others share, it is more than the CPU that they got.
+    pub busy: Duration,
     pub requests: u64,
     /// Those of them that were refused for want of CPU.
     pub shed: u64,
@@ -45,7 +47,8 @@ impl Demand {
         let shed = now.shed - last.shed;
         let ran = (now.requests - last.requests).saturating_sub(shed).max(1);
         // The simulator counts each thread's CPU apart, so a reading on another thread can be lower.
-        self.busy_cores = now.cpu.saturating_sub(last.cpu).div_duration_f64(now.at - last.at);
+        self.busy_cores =
+            now.cpu.saturating_sub(last.cpu).max(now.busy - last.busy).div_duration_f64(now.at - last.at);
         Some((self.busy_cores * (1.0 + shed as f64 / ran as f64), std::mem::take(&mut self.delay)))
     }
 }
@@ -55,7 +58,7 @@ fn refused_requests_count_as_demand() {
     let (start, mut demand) = (Instant::now(), Demand::default());
     let mut note = |seconds, cpu, requests, shed, delay| {
         let [elapsed, cpu, delay] = [seconds, cpu, delay].map(Duration::from_secs);
-        let noted = demand.note(Reading { at: start + elapsed, cpu, requests, shed }, delay);
+        let noted = demand.note(Reading { at: start + elapsed, cpu, busy: cpu / 2, requests, shed }, delay);
         noted.map(|(cores, delay)| (cores, delay.as_secs()))
     };
     assert_eq!(note(0, 0, 0, 0, 0), None);
@@ -64,4 +67,15 @@ fn refused_requests_count_as_demand() {
     assert_eq!(note(20, 15, 700, 400, 1), Some((3.0, 2)));
     let is_excessive = |(at, threads)| demand.is_excessive(start + Duration::from_secs(at), threads);
     assert_eq!([(24, 1.0), (24, 8.0), (25, 1.0)].map(is_excessive), [true, false, false]);
+}
+
+#[test]
+fn cores_that_are_waited_for_count_as_demand() {
+    let (start, mut demand) = (Instant::now(), Demand::default());
+    let mut note = |seconds: u32| {
+        let elapsed = Duration::from_secs(seconds.into());
+        let (at, requests) = (start + elapsed, seconds.into());
+        demand.note(Reading { at, cpu: elapsed / 2, busy: elapsed * 2, requests, shed: 0 }, Duration::ZERO)
+    };
+    assert_eq!([note(0), note(10)], [None, Some((2.0, Duration::ZERO))]);
 }

@@ -277,8 +277,8 @@ impl Host {
     }
 
     pub fn vitals(&self) -> Vitals {
-        let Context { metrics, options, .. } = &*self.context;
-        let vitals = self.pulse.vitals(options.databases_max);
+        let Context { metrics, pools, .. } = &*self.context;
+        let vitals = self.pulse.vitals(pools.databases_max);
         metrics.databases.set(vitals.databases as i64);
         metrics.cache_bytes.set(self.paging.cache.budget().used_bytes() as i64);
         metrics.opened_connections.inner().store(self.commons.spares.opened(), Relaxed);
@@ -289,12 +289,13 @@ impl Host {
 
     /// Gives whether it is more than the compute can meet.
     fn measure_demand(&self) -> bool {
-        let Context { metrics, .. } = &*self.context;
+        let Context { metrics, node, wakes, .. } = &*self.context;
+        let busy = node.network.executor().busy_time() + wakes.executor().busy_time();
         let mut demand = self.demand.lock();
         let (at, Strain { delay, cpu }) = (Instant::now(), self.commons.gate.take_strain());
         let (requests, shed) = (metrics.requests.get(), metrics.shed_requests.get());
         let threads = self.commons.threads as f64;
-        if let Some((cores, delay)) = demand.note(Reading { at, cpu, requests, shed }, delay) {
+        if let Some((cores, delay)) = demand.note(Reading { at, cpu, busy, requests, shed }, delay) {
             metrics.demand_permille.set((1000.0 * cores / threads) as i64);
             metrics.queue_delay_ms.set(delay.as_millis() as i64);
         }

@@ -77,7 +77,7 @@ impl Host {
 
     /// The last places are kept for teams that have few.
     pub(super) fn check_room(&self, listed: usize, share: Option<&Share>) -> Result<(), ComputeError> {
-        let max = self.context.options.databases_max;
+        let max = self.context.pools.databases_max;
         let few = max / KEPT_PLACES_ONE_IN;
         if listed >= max {
             Err(failure::overloaded("too many databases are awake"))

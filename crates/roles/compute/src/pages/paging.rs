@@ -19,8 +19,8 @@ pub struct Paging {
 }
 
 impl Paging {
-    pub fn new(Context { node, options, .. }: &Context) -> std::io::Result<Arc<Self>> {
-        let (cache, limit) = (Cache::new(options.cache_mb() << 20), options.disk_cache_mb.map(|mb| mb << 20));
+    pub fn new(Context { node, options, pools, .. }: &Context) -> std::io::Result<Arc<Self>> {
+        let (cache, limit) = (Cache::new(pools.cache_bytes), options.disk_cache_mb.map(|mb| mb << 20));
         Ok(Arc::new(Self {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,

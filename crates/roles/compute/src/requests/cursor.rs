@@ -272,7 +272,7 @@ impl Response<'_> {
     fn count_unsent(&mut self) {
         let (visit, bytes) = (&mut self.exchange.visit, self.unsent.len());
         visit.buffer(bytes);
-        self.counted = (bytes > PART_BYTES).then(|| visit.engine.count_answer(bytes));
+        self.counted = Some(visit.engine.count_answer(bytes));
     }
 
     /// Replaces the entries of every step after the last durable commit.

@@ -302,8 +302,8 @@ impl Streams {
         self.table.lock().endings.note_lone_commit(ticket, position);
     }
 
-    /// What was noted for `ticket`, once any request that runs under it has ended. If anything was, the stream is dropped
-    /// if it still waits for the baton of that request's answer.
+    /// What was noted for `ticket`, once any request that runs under it has ended. The stream is dropped if it still waits
+    /// for the baton of that request's answer, which its client never got. So a `COMMIT` that failed is rolled back.
     pub async fn lone_commit(&self, ticket: Ticket) -> Option<Position> {
         loop {
             let changed = {
@@ -311,12 +311,13 @@ impl Streams {
                 let noted = table.endings.lone_commit(ticket);
                 match table.held.get_mut(&ticket.stream).filter(|held| held.sequence == ticket.sequence + 1) {
                     Some(running) if running.parked.is_none() => running.awaited = true,
-                    Some(_) if noted.is_some() => {
+                    Some(_) => {
                         let _held = self.remove(&mut table, ticket.stream);
+                        table.endings.note_rollback(Ticket { sequence: ticket.sequence + 1, ..ticket });
                         drop(table);
                         return noted;
                     }
-                    _ => return noted,
+                    None => return noted,
                 }
                 self.changed.notified()
             };

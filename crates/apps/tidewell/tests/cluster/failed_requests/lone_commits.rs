@@ -113,3 +113,38 @@ async fn a_repeat_waits_for_a_commit_that_is_still_running() {
     assert_eq!([first.0, again.0], [OK; 2]);
     assert_eq!(stored(&shop).await, "debit");
 }
+
+#[tokio::test]
+async fn a_repeat_of_a_commit_that_failed_learns_that_nothing_was_stored() {
+    let (cluster, shop) = shop(&[]).await;
+    for start in ["PRAGMA foreign_keys = 1", "CREATE TEMP TABLE own (v)"] {
+        let mut client = Client::new(&cluster.api(), "v3");
+        assert_eq!(client.run(&[start, "BEGIN", DEBIT, ORPHAN]).await, [OK; 4]);
+        assert_eq!(client.clone().run(&["COMMIT"]).await, [CONSTRAINT]);
+        for _ in 0..2 {
+            assert_eq!(client.clone().run(&[REPEAT]).await, [ABORTED], "{start}");
+        }
+        assert!(running(&cluster.api()).await.iter().all(|stream| stream["holds_lock"] != true));
+    }
+    assert_eq!(stored(&shop).await, "");
+}
+
+#[tokio::test]
+async fn a_stream_expires_if_the_commit_whose_answer_it_lost_has_left_a_temporary_table() {
+    let (cluster, shop) = shop(&[]).await;
+    for next in [REPEAT, "ROLLBACK"] {
+        let mut client = Client::begun(&cluster.api(), "v3").await;
+        assert_eq!(client.run(&["CREATE TEMP TABLE t (v)"]).await, [OK]);
+        assert_eq!(client.clone().send(json!([execute("COMMIT"), {"type": "close"}])).await[0]["type"], "ok");
+        assert_eq!(client.run(&[next]).await, [OK]);
+        assert_eq!(client.run(&["DELETE FROM t"]).await, ["STREAM_EXPIRED"], "{next}");
+    }
+    assert_eq!(stored(&shop).await, "debit,debit");
+
+    // A transaction that was rolled back has left none.
+    let mut client = Client::begun(&cluster.api(), "v3").await;
+    assert_eq!(client.run(&["CREATE TEMP TABLE t (v)"]).await, [OK]);
+    assert_eq!(client.clone().run(&["ROLLBACK"]).await, [OK]);
+    assert_eq!(client.run(&[REPEAT]).await, [ABORTED]);
+    assert_eq!(client.run(&[CREDIT]).await, [OK]);
+}

@@ -85,6 +85,40 @@ async fn a_teams_kept_streams_leave_room_for_another_team() {
 }
 
 #[tokio::test]
+async fn a_compute_keeps_within_its_memory_however_much_goes_unread() {
+    const MEMORY_MB: u64 = 512;
+    let memory = format!("--node-option=compute=--memory-mb={MEMORY_MB}");
+    let cache = format!("--node-option=compute=--cache-mb={}", MEMORY_MB / 4);
+    let cluster = start(&["--computes", "1", "--node-option=compute=--threads=2", &memory, &cache]).await;
+    let stmt = json!({"sql": format!("{} SELECT hex(zeroblob(5000)) FROM n", series(1200))});
+    let bodies = [
+        ("pipeline", json!({"requests": [{"type": "execute", "stmt": stmt}]})),
+        ("cursor", json!({"batch": {"steps": [{"stmt": stmt}]}})),
+    ];
+    let mut unread = Vec::new();
+    for name in ["red", "green", "blue"] {
+        let api = team(&cluster, name).await;
+        for number in 0..12 {
+            let name = format!("{name}-{number}");
+            api.create(&name).await;
+            let send = |(endpoint, body): &(&str, _)| {
+                Api::send(api.request("POST", &format!("/db/{name}/v3/{endpoint}")).json(body))
+            };
+            unread.extend(join_all(bodies.iter().cycle().take(6).map(send)).await);
+        }
+    }
+    assert!(unread.iter().filter(|answer| answer.is_ok()).count() >= 10);
+    let peak = peak_mib(&cluster, "compute-1");
+    assert!(peak < MEMORY_MB, "{peak} MiB");
+    drop(unread);
+    let other = team(&cluster, "other").await.create("other").await;
+    eventually("the memory is free", async || {
+        other.script("SELECT length(randomblob(30000000))").await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn memory_that_others_hold_is_told_as_an_overload() {
     let cluster = one_compute(256).await;
     let red = team(&cluster, "red").await;

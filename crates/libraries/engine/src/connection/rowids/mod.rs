@@ -16,6 +16,7 @@ use tidewell_hrana::Error;
 
 pub use self::plan::{Numbering, Plan, Plans};
 use crate::connection::Connection;
+use crate::files::DatabaseFile;
 
 /// The rowids that one statement reserved.
 #[derive(Clone, Default)]
@@ -35,6 +36,8 @@ impl Reserved {
 pub struct Draw {
     ticket: Arc<Ticket>,
     table: Table,
+    /// The table's root, unless it never gives a rowid twice, or its transaction has changed the schema.
+    reusing_root: Option<u32>,
     reserved: Reserved,
     is_replay: bool,
     /// As its [`Plan`] says. A call for a rowid can't fail, and a reserved rowid is free.
@@ -56,10 +59,14 @@ impl Draw {
         replayed: Option<&Reserved>,
     ) -> Result<&'a str, Error> {
         let Numbering::Reserved { table, rewritten } = &plan.numbering else { return Ok(text) };
-        let floor = table.highest(connection)?;
+        let (highest, cookie) = (table.highest(connection)?, connection.handle().schema_cookie());
+        let reusing_root = table.reusing_root.filter(|_| connection.file().has_schema(cookie));
+        let lowest = reusing_root.and_then(|root| connection.file().lowest_rowid(cookie, root));
+        let floor = highest.max(lowest.map(|lowest| lowest - 1));
         connection.hooks().draw.replace(Some(Self {
             ticket: ticket.clone(),
             table: table.name,
+            reusing_root,
             reserved: replayed.cloned().unwrap_or_default(),
             is_replay: replayed.is_some(),
             has_journal: plan.has_journal,
@@ -72,6 +79,7 @@ impl Draw {
 
     /// Due after it. `None` if a replay's rows didn't get their rowids.
     pub fn end(connection: &Connection) -> Option<Reserved> {
+        connection.file().settle_gap(connection.handle().counters().changes > 0);
         match connection.hooks().draw.take() {
             Some(draw) => (!draw.has_failed).then_some(draw.reserved),
             None => Some(Reserved::default()),
@@ -87,7 +95,7 @@ impl Draw {
     }
 
     /// `None` leaves the choice to SQLite.
-    pub fn rowid_for(&mut self, row: i64) -> Option<i64> {
+    pub fn rowid_for(&mut self, row: i64, file: &mut DatabaseFile) -> Option<i64> {
         if let Some((_, rowid)) = self.last.filter(|(last, _)| *last == row) {
             return Some(rowid);
         }
@@ -101,6 +109,10 @@ impl Draw {
                 .inspect(|rowid| rowids.push((row, *rowid)))
         };
         self.has_failed |= self.is_replay && rowid.is_none();
+        if let Some(above) = self.reusing_root.zip(rowid.filter(|rowid| rowid - 1 > self.floor.unwrap_or(0)))
+        {
+            file.note_gap(above);
+        }
         self.floor = self.floor.max(rowid);
         self.last = rowid.map(|rowid| (row, rowid));
         rowid

@@ -36,6 +36,8 @@ pub enum Numbering {
 
 pub struct Table {
     pub(in crate::connection) name: Name,
+    /// Its root, unless it has `AUTOINCREMENT`.
+    pub(super) reusing_root: Option<u32>,
     columns: Columns,
     look_sql: String,
 }
@@ -199,7 +201,8 @@ impl Target {
         };
         let look_sql = format!("SELECT (SELECT max({rowid}) FROM main.{table}), {sequence}");
         let columns = Columns { stored: names_where(6, true).collect(), rowid_names };
-        Ok(Self::Table(Arc::new(Table { name: Name(digest_of_name(name)), columns, look_sql })))
+        let reusing_root = root.as_integer().filter(|_| !never_reuses).and_then(|root| root.try_into().ok());
+        Ok(Self::Table(Arc::new(Table { name: Name(digest_of_name(name)), reusing_root, columns, look_sql })))
     }
 }
 

@@ -31,6 +31,7 @@ impl DatabaseFile {
         if self.was_stale {
             return Ok(sys::SQLITE_BUSY_SNAPSHOT);
         }
+        self.new_gaps = Default::default();
         self.writes =
             Some(WriteBuffer::new(self.page_size.bytes(), self.snapshot().page_count(), self.budget.clone()));
         Ok(sys::SQLITE_OK)
@@ -66,6 +67,9 @@ impl DatabaseFile {
             if base.page_count() == 0 && header::is_blank(new) {
                 return Ok(());
             }
+            if !self.has_schema(header::schema_cookie(new)) {
+                self.check_schema_size(&writes)?;
+            }
             if writes.kept_count > 0 && header::same_but_for_counters(&self.stored_page(1)?, new) {
                 writes.remove(1);
             }
@@ -84,6 +88,7 @@ impl DatabaseFile {
                 None => header::schema_cookie(&first_page.map_or_else(|| self.stored_page(1), Ok)?),
             };
             let lock = self.write_lock.take().ok_or_else(crate::report::stale)?;
+            self.commit_gaps(cookie);
             commit.only_removes = self.adds_nothing;
             self.made_large_commit = commit.bytes() >= LARGE_COMMIT_BYTES;
             // A scout only pretends to commit.

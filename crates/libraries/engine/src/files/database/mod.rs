@@ -10,7 +10,9 @@
 
 mod calls;
 mod commit;
+mod gaps;
 mod pages;
+mod schema_size;
 
 use std::ffi::c_int;
 use std::io;
@@ -25,6 +27,7 @@ use tidewell_hrana::{Error, code};
 use tidewell_sqlite::{File, sys};
 use tidewell_sqlite_file::{Digits, header};
 
+use self::gaps::NewGaps;
 use super::KeptPages;
 use super::source::Source;
 use crate::monitor::{Lookout, cancellation};
@@ -89,6 +92,7 @@ pub struct DatabaseFile {
     was_locked_first: bool,
     /// Present while SQLite holds RESERVED or more.
     writes: Option<WriteBuffer>,
+    new_gaps: NewGaps,
 
     /// The position that SQLite's page cache shows, and the file version that it remembers.
     cached_at: Option<Position>,
@@ -141,6 +145,7 @@ impl DatabaseFile {
             write_lock: None,
             was_locked_first: false,
             writes: None,
+            new_gaps: NewGaps::default(),
             cached_at: None,
             file_version: [0; 16],
             schema: None,

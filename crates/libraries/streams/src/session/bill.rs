@@ -1,0 +1,53 @@
+//! Bills work that Tidewell runs again only once for its CPU time. The last run pays, and the one before is waived.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_budget::{Budget, fiber};
+
+/// The running request's.
+pub(super) struct Bill {
+    budget: Arc<Budget>,
+    /// It may be more than the request has used, since a replay waives the statements of earlier requests.
+    waived: Duration,
+}
+
+/// A bill at some moment.
+#[derive(Clone, Copy)]
+pub(super) struct Cpu {
+    used: Duration,
+    waived: Duration,
+}
+
+impl Bill {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, waived: Duration::ZERO }
+    }
+
+    pub fn begin_request(&mut self) {
+        self.waived = Duration::ZERO;
+    }
+
+    /// Only for the request's fiber.
+    pub fn cpu(&self) -> Cpu {
+        Cpu { used: fiber::cpu_time_now(), waived: self.waived }
+    }
+
+    pub fn since(&self, before: Cpu) -> Duration {
+        fiber::cpu_time_now().saturating_sub(before.used).saturating_sub(self.waived - before.waived)
+    }
+
+    pub fn waive(&mut self, cpu: Duration) {
+        self.waived += cpu;
+        self.budget.waive_cpu(cpu);
+    }
+
+    pub fn waive_since(&mut self, before: Cpu) {
+        self.waive(self.since(before));
+    }
+
+    /// For a request that has ended, and `used` so much.
+    pub fn waive_request(&mut self, used: Duration) {
+        self.waive(used.saturating_sub(self.waived));
+    }
+}
