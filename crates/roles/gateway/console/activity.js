@@ -22,6 +22,7 @@ export function activityCard(signal, act, path) {
       ...suggestions.map((text) => h("p", text)),
       running.length > 0 && table(["Running", "State", "For", ""], running.slice(0, SHOWN).map(runningRow)),
       orElse(["Costliest", "Rows read", "Calls", "Failures", "CPU", "Pages", "Lock", "Log"], statements.slice(0, SHOWN).map(costRow), "None are on record."),
+      h("p.faint", "Cheap statements are dropped from this list when the database is suspended."),
       requests.length > 0 && table(["Slow request", "Time", "Outcome", "CPU", "Pages", "Lock", "Log", "Other", "Store reads"], requests.slice(0, SHOWN).map(slowRow)),
     ];
   });

@@ -5,12 +5,12 @@ import { boundTo, call, explain } from "./api.js";
 import { button, card, choice, confirmByName, field, figures, fill, form, h, live, note, save, state } from "./dom.js";
 import { editor } from "./editor.js";
 import { examples } from "./examples.js";
-import { bytes, count, duration } from "./format.js";
+import { amount, bytes, count, duration } from "./format.js";
 import { link } from "./listing.js";
 import { point } from "./point.js";
 import { connect } from "./sql.js";
 import { tablesCard } from "./tables.js";
-import { budgetLeft, usageCard } from "./usage.js";
+import { budgetLeft, isStopped, usageCard } from "./usage.js";
 
 const DAY_S = 86400;
 
@@ -48,12 +48,12 @@ function restoreCard(act, path, changed) {
 }
 
 function historyCard(act, path, changed) {
-  const days = field("Days of history", { name: "days", type: "number", min: 0, step: "any", required: true });
+  const days = field("Days of history", { name: "days", inputMode: "decimal", required: true });
   return card(
     "History",
     h("p.faint", "How far back a branch or a restore can reach, and how long it can be undeleted."),
     form("Set", days, async ({ days }) => {
-      const history_ms = Math.round(days * DAY_S * 1000);
+      const history_ms = amount("Days of history", days, DAY_S * 1000);
       const isShorter = history_ms < (await act("GET", path)).history_ms;
       if (isShorter && !confirm(`Erase the history that is older than ${duration(history_ms)}?`)) return;
       await act("PATCH", path, { history_ms }).finally(changed);
@@ -88,9 +88,10 @@ export function databasePage({ signal, name }) {
   const protection = h("input", { type: "checkbox", onchange: protect });
   const facts = live(signal, async () => {
     const [database, usage] = await Promise.all([act("GET", path), act("GET", `${path}/usage`)]);
+    const team = database.team ? await call("GET", `teams/${database.team}`) : {};
     fill(owner, database.team ? `Team ${database.team}` : "");
     protection.checked = database.delete_protection;
-    fill(badge, state(database.state));
+    fill(badge, state([database, team].some(isStopped) ? "blocked" : database.state));
     return figures({
       Size: bytes(database.size_bytes),
       Stored: bytes(usage.stored_bytes),

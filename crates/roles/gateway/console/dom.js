@@ -24,6 +24,7 @@ export function choice(label, options, properties) {
 }
 
 export function figures(pairs) {
+  if (!Object.keys(pairs).length) return null;
   return h("dl.card.figures", Object.entries(pairs).map(([name, value]) => h("div", h("dt", name), h("dd", value))));
 }
 

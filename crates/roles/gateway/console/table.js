@@ -17,6 +17,8 @@ import { fromHex, literal, plain, quoted } from "./values.js";
  */
 
 const PAGE_LENGTH = 100;
+/** A draft leaves out the longer values of other columns, so that it can be read. */
+const COMPARED_LENGTH_MAX = 200;
 const COLUMNS = `SELECT c.name, c.pk, t.type = 'table' AND NOT t.wr,
     (SELECT coll FROM pragma_index_xinfo(?1) WHERE key AND cid = c.cid)
   FROM pragma_table_xinfo(?1) AS c, pragma_table_list(?1) AS t WHERE c.hidden <> 1 ORDER BY c.cid`;
@@ -115,7 +117,17 @@ export async function tableView(signal, reader, draft, [name, definition], choic
       const same = keys.map(
         (key, place) => `${full(key)} IS ${literal(values[columns.length + place])}${collations[place] ?? ""}`,
       );
-      draft(`UPDATE ${quoted(name)}\nSET ${quoted(columns[at])} = ${literal(values[at])}\nWHERE ${same.join(" AND ")}`);
+      // The row may have changed since it was shown, or another may have taken its key.
+      const seen = columns
+        .map((column, place) => [
+          full(column),
+          literal(values[place]) + (values[place].type === "text" ? " COLLATE BINARY" : ""),
+        ])
+        .filter(([, text], place) => place === at || text.length <= COMPARED_LENGTH_MAX);
+      const unchanged = [0, 1].map((side) => `(${seen.map((pair) => pair[side]).join(", ")})`).join(" IS ");
+      draft(
+        `UPDATE ${quoted(name)}\nSET ${quoted(columns[at])} = ${literal(values[at])}\nWHERE ${same.join(" AND ")}\n  AND ${unchanged}`,
+      );
     };
     const rows = result.rows.map((row) => row.slice(0, columns.length));
     const end = offset + rows.length;

@@ -1,29 +1,61 @@
 // For operators: teams, their quotas and their tokens.
 
 import { call, query } from "./api.js";
-import { button, card, field, figures, form, h, live, note, paged, table } from "./dom.js";
-import { bytes, count, outOf } from "./format.js";
-import { budgetLabels, standing, usageCard } from "./usage.js";
+import { button, card, field, figures, form, h, live, note, paged, state, table } from "./dom.js";
+import { amount, bytes, count, outOf } from "./format.js";
+import { budgetLabels, isStopped, standing, usageCard } from "./usage.js";
 
 const secret = ({ token }) => ["Copy the team's token now: it isn't stored.", h("code.secret", token)];
 
-const limit = (label, name, value) => h("label.row", label, field("No limit", { name, value, type: "number", min: 0, step: "any", ariaLabel: label }));
-const number = (text, unit = 1) => (text === "" ? null : Math.round(text * unit));
+/**
+ * @typedef {[key: string, label: string, unit: number]} Limit The unit is how many of the API's make one that is typed.
+ * @typedef {Record<string, number | null>} Amounts
+ */
 
-/** The unit in which a budget's limit is typed, and how many of the API's make one. @type {(key: string) => [string, number]} */
-const unitOf = (key) => (key === "cpu_ms" ? [" in seconds", 1e3] : key.startsWith("bytes") ? [" GB", 1e9] : ["", 1]);
+/** @type {Limit[]} */
+const QUOTA = [["databases", "Databases", 1], ["awake", "Awake", 1], ["stored_bytes", "Stored GB", 1e9]];
+/** @type {Limit[]} */
+const BUDGET = budgetLabels.map(([key, label]) =>
+  key === "cpu_ms" ? [key, `${label} in seconds`, 1e3] : key.startsWith("bytes") ? [key, `${label} GB`, 1e9] : [key, label, 1],
+);
 
-function budgetCard(path, changed) {
-  const editor = note();
-  const save = async (values) => {
-    const monthly = Object.fromEntries(budgetLabels.map(([key]) => [key, number(values[key], unitOf(key)[1])]));
-    await call("PUT", `${path}/quota`, { monthly }).finally(changed);
-    return "The budget is set.";
+/**
+ * A form that saves only the limits which the user has changed, since others may have changed the rest.
+ * @param {[string, string]} words Its button's, and those for success.
+ * @param {Limit[]} limits
+ * @param {{read: () => Promise<Amounts>, used: () => Promise<Amounts>, save: (changes: Amounts) => Promise<Amounts>}} source
+ */
+function limitsForm([action, done], limits, { read, used, save }) {
+  const inputs = limits.map(([, label]) => field("No limit", { inputMode: "decimal", ariaLabel: label }));
+  /** @param {Amounts | undefined} amounts */
+  const show = (amounts) =>
+    limits.forEach(([key, , unit], at) => {
+      const text = amounts?.[key] == null ? "" : (amounts[key] / unit).toLocaleString("en", { useGrouping: false, maximumFractionDigits: 9 });
+      inputs[at].value = inputs[at].defaultValue = text;
+    });
+  const submit = async () => {
+    const typed = limits.map((limit, at) => [...limit, inputs[at].value.trim()]).filter(([, , , text], at) => text !== inputs[at].defaultValue);
+    const changes = Object.fromEntries(typed.map(([key, label, unit, text]) => [key, text === "" ? null : amount(label, text, unit)]));
+    const use = await used();
+    const reached = typed.filter(([key]) => changes[key] !== null && changes[key] <= (use?.[key] ?? 0)).map(([, label]) => label);
+    if (reached.length && !confirm(`The team has already reached the new limit for ${reached.join(" and ")}, and will be refused at once. Set it?`)) return;
+    show(await save(changes));
+    return done;
   };
+  const editor = note();
   editor.show(async () => {
-    const { monthly } = (await call("GET", path)).quota;
-    const fields = budgetLabels.map(([key, label]) => limit(label + unitOf(key)[0], key, monthly?.[key] && monthly[key] / unitOf(key)[1]));
-    return form("Set budget", fields, save);
+    show(await read());
+    return form(action, limits.map(([, label], at) => h("label.row", label, inputs[at])), submit);
+  });
+  return editor;
+}
+
+function budgetCard(path, team, changed) {
+  const from = () => `${new Date().toISOString().slice(0, 7)}-01T00:00:00Z`;
+  const editor = limitsForm(["Set budget", "The budget is set."], BUDGET, {
+    read: async () => (await call("GET", path)).quota.monthly,
+    used: async () => (await call("GET", `usage?${query({ by: "team", team, from: from() })}`)).totals[0],
+    save: async (monthly) => (await call("PUT", `${path}/quota`, { monthly }).finally(changed)).quota.monthly,
   });
   return card("Monthly budget", editor);
 }
@@ -43,15 +75,10 @@ function blockCard(path, name, changed) {
 }
 
 function quotaCard(path) {
-  const editor = note();
-  const save = async ({ databases, awake, gigabytes }) => {
-    await call("PUT", `${path}/quota`, { databases: number(databases), awake: number(awake), stored_bytes: number(gigabytes, 1e9) });
-    return "Saved.";
-  };
-  editor.show(async () => {
-    const { databases, awake, stored_bytes } = (await call("GET", path)).quota;
-    const gigabytes = stored_bytes && stored_bytes / 1e9;
-    return form("Save", [limit("Databases", "databases", databases), limit("Awake", "awake", awake), limit("Stored GB", "gigabytes", gigabytes)], save);
+  const editor = limitsForm(["Save", "Saved."], QUOTA, {
+    read: async () => (await call("GET", path)).quota,
+    used: () => call("GET", path).then(({ totals, charged_bytes }) => ({ ...totals, stored_bytes: charged_bytes })),
+    save: async (changes) => (await call("PUT", `${path}/quota`, changes)).quota,
   });
   return card("Quota", editor);
 }
@@ -66,7 +93,7 @@ function teamPage(signal, name) {
   });
   const facts = live(signal, async () => figures(standing(await call("GET", path))));
   const tokens = card("Tokens", h("div.row", issue, revoke), outcome);
-  const controls = h("div.stack", quotaCard(path), budgetCard(path, facts.refresh), tokens, blockCard(path, name, facts.refresh));
+  const controls = h("div.stack", quotaCard(path), budgetCard(path, name, facts.refresh), tokens, blockCard(path, name, facts.refresh));
   return [h("h1", name), facts, h("div.split", controls, usageCard(signal, { team: name }))];
 }
 
@@ -74,8 +101,8 @@ export function teamsPage({ signal, name }) {
   if (name) return teamPage(signal, name);
   const list = paged(signal, async (after) => {
     const { teams, next } = await call("GET", `teams?${query({ after })}`);
-    const rows = teams.map(({ name, totals, quota, charged_bytes }) => [
-      h("a", { href: `#/teams/${name}` }, name),
+    const rows = teams.map(({ name, totals, quota, charged_bytes, ...account }) => [
+      h("div.row", h("a", { href: `#/teams/${name}` }, name), isStopped(account) && state("blocked")),
       outOf(count, totals.databases, quota.databases),
       outOf(count, totals.awake, quota.awake),
       bytes(totals.stored_bytes),

@@ -72,6 +72,9 @@ export const budgetLeft = (monthly, left) =>
     }),
   );
 
+/** Whether a team's or a database's SQL gets `BLOCKED`. @type {(it: object) => boolean} */
+export const isStopped = ({ blocked, block_reads, monthly_left }) => Boolean(blocked || block_reads) || Object.values(monthly_left ?? {}).includes(0);
+
 /** A team's block and budget, as figures. */
 export const standing = ({ blocked, quota, monthly_left, quota_reset_at }) => ({
   ...(blocked && { Blocked: "by the admin" }),
