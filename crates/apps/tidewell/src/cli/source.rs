@@ -53,12 +53,7 @@ impl Source {
         let has_place =
             source.length.is_some() && (&source.file).stream_position()? == source.start.len() as u64;
         if let Some(real) = path.canonicalize().ok().filter(|_| has_place) {
-            let mut source = committed(source.file, &real)?;
-            // It has all that its log had, so the gateway needn't refuse it.
-            if source.start.get(READ_VERSION_AT) == Some(&WAL_VERSION) {
-                source.start[READ_VERSION_AT - 1..=READ_VERSION_AT].fill(1);
-            }
-            return Ok(source);
+            return committed(source.file, &real).map(Self::without_wal_mode);
         }
         ensure!(
             source.start.get(READ_VERSION_AT) != Some(&WAL_VERSION),
@@ -66,6 +61,14 @@ impl Source {
             Give the file's name, or pipe a copy that `VACUUM INTO` has made"
         );
         Ok(source)
+    }
+
+    /// For a database that has all that its log had, so that the gateway needn't refuse it.
+    fn without_wal_mode(mut self) -> Self {
+        if self.start.get(READ_VERSION_AT) == Some(&WAL_VERSION) {
+            self.start[READ_VERSION_AT - 1..=READ_VERSION_AT].fill(1);
+        }
+        self
     }
 
     /// Does nothing to what is no database.
@@ -116,7 +119,7 @@ impl Source {
         let folder = tempfile::Builder::new().prefix("tidewell-import-").permissions(private).tempdir()?;
         let path = folder.path().join("database");
         make(&path)?;
-        Self::of(File::open(path)?)
+        Self::of(File::open(path)?).map(Self::without_wal_mode)
     }
 }
 

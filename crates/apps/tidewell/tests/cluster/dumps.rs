@@ -286,3 +286,11 @@ async fn send_an_open_file(call: impl AsyncFnOnce(&Api) -> reqwest::RequestBuild
         assert_eq!(api.database("shop").value("SELECT count(*) FROM t").await, 1, "a commit is missing");
     }
 }
+
+#[tokio::test]
+async fn a_script_that_asks_for_wal_mode_is_imported() {
+    let cluster = start(&[]).await;
+    let script = "PRAGMA journal_mode = WAL;\nCREATE TABLE t (n);\nINSERT INTO t VALUES (7);\n";
+    succeeds(&mut fed(&cluster, &["db", "import", "shop", "-"], script)).await;
+    assert_eq!(cluster.api().database("shop").value("SELECT n FROM t").await, 7);
+}
