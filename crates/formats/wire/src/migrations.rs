@@ -23,6 +23,23 @@ impl Selection {
             && self.group.as_ref().is_none_or(|own| own == group)
             && !row.extras.awaits_upload
     }
+
+    /// Whether it covers every database that `other` could ever cover.
+    pub fn contains(&self, other: &Self) -> bool {
+        self.team == other.team
+            && other.prefix.starts_with(&self.prefix)
+            && (self.group.is_none() || self.group == other.group)
+    }
+
+    /// What both cover, unless that can be no database.
+    pub fn shared_with(&self, other: &Self) -> Option<Self> {
+        let both = Self {
+            team: self.team.clone(),
+            group: self.group.clone().or(other.group.clone()),
+            prefix: (&self.prefix).max(&other.prefix).clone(),
+        };
+        (self.contains(&both) && other.contains(&both)).then_some(both)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,13 +104,16 @@ pub enum MigrationChange {
     /// Changes the team's running migration, if its mark is still `seen`. `Done` is also superseded if a database that may
     /// lack the script has come in this round.
     Advance { seen: u64, mark: u64, state: State, progress: Progress, ends_round: bool },
+    /// As `Start`, but it replaces only one of its name and its selection. `reach` stands for what its token opens, and the
+    /// migrations of each reach are counted apart.
+    StartWithin { round: u64, migration: Box<Migration>, reach: String },
 }
 
 /// Reads a team's round and its migrations, the oldest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadMigrations {
     pub team: Option<String>,
-    /// Only this one.
+    /// Only those of this name.
     pub name: Option<String>,
 }
 

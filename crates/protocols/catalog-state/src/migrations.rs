@@ -1,4 +1,6 @@
 //! Teams' [migrations](tidewell_wire::migrations). A team runs one at a time, and keeps its latest few.
+//!
+//! Each is stored under a *slot*: `NAME/ROUND/REACH`, or only its name if it was started before the cluster's version 10.
 
 use serde::{Deserialize, Serialize};
 use tidewell_core::Format;
@@ -13,7 +15,10 @@ use crate::verdict::{Verdict, require};
 use crate::version::is_0_3;
 use crate::{Table, TableMut, keys, records};
 
+/// For each reach, so that a job with a narrow token pushes out only its own.
 const KEPT_MAX: usize = 20;
+/// Past this, the reach that has the most gives one up.
+const KEPT_IN_ALL_MAX: usize = 3 * KEPT_MAX;
 const NEWCOMERS_A_PAGE: usize = 1000;
 /// Later commands delete any that are left.
 const NEWCOMERS_DELETED_MAX: usize = 4096;
@@ -22,7 +27,7 @@ const NEWCOMERS_DELETED_MAX: usize = 4096;
 #[derive(Default, Serialize, Deserialize)]
 struct Overview {
     round: u64,
-    /// The oldest first. Only the last can be running.
+    /// Slots, the oldest first. Only the last can be running.
     names: Vec<String>,
     running: Option<Selection>,
     newcomers: std::ops::Range<u64>,
@@ -51,8 +56,16 @@ fn overview(table: &impl Table, team: &str) -> Overview {
     load(table, &keys::migrations(team)).unwrap_or_default()
 }
 
-fn migration(table: &impl Table, team: &str, name: &str) -> Option<Migration> {
-    load(table, &keys::migration(team, name)).map(|Stored(migration)| migration)
+fn name_in(slot: &str) -> &str {
+    slot.split_once('/').map_or(slot, |(name, _)| name)
+}
+
+fn reach_in(slot: &str) -> &str {
+    slot.splitn(3, '/').nth(2).unwrap_or_default()
+}
+
+fn migration(table: &impl Table, team: &str, slot: &str) -> Option<Migration> {
+    load(table, &keys::migration(team, slot)).map(|Stored(migration)| migration)
 }
 
 fn latest(table: &impl Table, team: &str) -> Option<Migration> {
@@ -67,9 +80,9 @@ pub fn migrations(
     table: &impl Table,
     ReadMigrations { team, name }: &ReadMigrations,
 ) -> (u64, Vec<Migration>) {
-    let Overview { round, names, .. } = overview(table, key_of(team));
-    let wanted = names.iter().filter(|known| name.as_ref().is_none_or(|name| name == *known));
-    (round, wanted.filter_map(|name| migration(table, key_of(team), name)).collect())
+    let Overview { round, names: slots, .. } = overview(table, key_of(team));
+    let wanted = slots.iter().filter(|slot| name.as_ref().is_none_or(|name| name == name_in(slot)));
+    (round, wanted.filter_map(|slot| migration(table, key_of(team), slot)).collect())
 }
 
 pub fn running_migrations(table: &impl Table) -> Vec<(Option<String>, String, u64)> {
@@ -129,6 +142,28 @@ pub(crate) fn require_round(table: &impl Table, new: &Row) -> Verdict {
     is_current.then_some(()).ok_or(Refusal::SourceMigrated)
 }
 
+impl Overview {
+    /// Gives `new` the last slot, in place of those that it replaces or pushes out.
+    fn start(&mut self, table: &mut impl TableMut, team: &str, new: &Migration, reach: Option<&str>) {
+        let has_its_selection =
+            |slot: &str| migration(table, team, slot).is_some_and(|old| old.selection == new.selection);
+        let is_replaced =
+            |slot: &mut String| name_in(slot) == new.name && (reach.is_none() || has_its_selection(slot));
+        let mut dropped = Vec::from_iter(self.names.extract_if(.., is_replaced));
+        self.names
+            .push(reach.map_or(new.name.clone(), |reach| format!("{}/{}/{reach}", new.name, self.round)));
+        let alike = |slot| self.names.iter().filter(|it| reach_in(it) == reach_in(slot)).count();
+        let counts = self.names.iter().map(|slot| alike(slot)).enumerate();
+        let (oldest, most) = counts.rev().max_by_key(|(_, count)| *count).expect("one has just been added");
+        if most > KEPT_MAX || self.names.len() > KEPT_IN_ALL_MAX {
+            dropped.push(self.names.remove(oldest));
+        }
+        dropped.iter().for_each(|slot| table.delete(&keys::migration(team, slot)));
+        (self.round, self.running) = (self.round + 1, Some(new.selection.clone()));
+        table.put(&keys::migrating(team), &[]);
+    }
+}
+
 pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: MigrationChange) -> Verdict {
     if team.as_ref().is_some_and(|team| records::team(table, team).is_none()) {
         return Err(Refusal::NotFound);
@@ -136,23 +171,22 @@ pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: M
     let team = key_of(team);
     let (mut overview, latest) = (overview(table, team), latest(table, team));
     let has_mark = |mark| latest.as_ref().is_some_and(|latest| latest.mark == mark);
+    let reach =
+        if let MigrationChange::StartWithin { reach, .. } = &change { Some(reach.clone()) } else { None };
     let changed = match change {
-        MigrationChange::Start { migration, .. } if has_mark(migration.mark) => return Ok(()),
         MigrationChange::Advance { mark, .. } if has_mark(mark) => return Ok(()),
-        MigrationChange::Start { round, migration } => {
+        MigrationChange::Start { round, migration }
+        | MigrationChange::StartWithin { round, migration, .. } => {
+            if has_mark(migration.mark) {
+                return Ok(());
+            }
             require(round == overview.round)?;
             if let Some(Migration { name, state: State::Running, .. }) = latest {
                 return Err(Refusal::Conflict(format!(
                     "the migration `{name}` is still running, and a team runs one at a time"
                 )));
             }
-            overview.names.retain(|name| *name != migration.name);
-            overview.names.push(migration.name.clone());
-            if overview.names.len() > KEPT_MAX {
-                table.delete(&keys::migration(team, &overview.names.remove(0)));
-            }
-            (overview.round, overview.running) = (round + 1, Some(migration.selection.clone()));
-            table.put(&keys::migrating(team), &[]);
+            overview.start(table, team, &migration, reach.as_deref());
             *migration
         }
         MigrationChange::Advance { seen, mark, state, progress, ends_round } => {
@@ -173,7 +207,8 @@ pub(crate) fn change(table: &mut impl TableMut, team: &Option<String>, change: M
     let [first, kept] = [0, overview.newcomers.start].map(|number| keys::newcomer(team, Some(number)));
     keys_between(table, &first, &kept, NEWCOMERS_DELETED_MAX).iter().for_each(|key| table.delete(key));
     table.put(&keys::migrations(team), &overview.encode());
-    table.put(&keys::migration(team, &changed.name), &Stored(changed).encode());
+    let slot = overview.names.last().expect("it is the latest");
+    table.put(&keys::migration(team, slot), &Stored(changed).encode());
     Ok(())
 }
 

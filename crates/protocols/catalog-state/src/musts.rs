@@ -94,7 +94,9 @@ fn weigh_command(command: &Command) -> Weight {
         | Command::AcceptRebuild(Acceptance { tokens: Some(OldTokens::Revoke), .. }) => Weight::Revocation,
         Command::ChangeMigration { change, .. } => match **change {
             MigrationChange::Advance { state: State::Running, .. } => Weight::Dispensable,
-            MigrationChange::Start { .. } | MigrationChange::Advance { .. } => Weight::Must,
+            MigrationChange::Start { .. }
+            | MigrationChange::StartWithin { .. }
+            | MigrationChange::Advance { .. } => Weight::Must,
         },
         Command::Create { .. }
         | Command::CreateBranch { .. }

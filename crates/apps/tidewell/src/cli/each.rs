@@ -48,12 +48,13 @@ pub enum Command {
     /// List the latest migrations
     List,
     /// Show a migration's progress and failures
-    Show { name: String },
+    Show(Which),
     /// Stop a migration
-    Stop { name: String },
+    Stop(Which),
     /// Apply a migration to each of its databases that still lacks it
     Resume {
-        name: String,
+        #[command(flatten)]
+        which: Which,
         #[command(flatten)]
         manner: Manner,
     },
@@ -66,6 +67,17 @@ pub struct Selection {
     #[arg(long, value_name = "NAME")]
     group: Option<String>,
     /// The databases whose names start with this. An empty one means all
+    #[arg(long)]
+    prefix: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Which {
+    name: String,
+    /// If several have the name: the one that was started for this group
+    #[arg(long, value_name = "NAME")]
+    group: Option<String>,
+    /// If several have the name: the one that was started for this prefix
     #[arg(long)]
     prefix: Option<String>,
 }
@@ -94,17 +106,14 @@ pub async fn run(manage: super::Manage<Command>) -> Result<()> {
             return query(client, body, as_json).await;
         }
         Command::List => {
-            let (list, columns) = (
-                call(client, Method::GET, &[], json!({})).await?,
-                ["name", "state", "migrated", "failed", "total", "started_at"],
-            );
-            return Report::list(list, "migrations", &columns).print(as_json);
+            let columns = ["name", "state", "migrated", "failed", "total", "started_at", "group", "prefix"];
+            return Report::list(list(client).await?, "migrations", &columns).print(as_json);
         }
-        Command::Show { name } => (call(client, Method::GET, &[&name], json!({})).await?, false),
-        Command::Stop { name } => (call(client, Method::POST, &[&name, "stop"], json!({})).await?, false),
-        Command::Resume { name, manner } => {
+        Command::Show(which) => (which.call(client, None).await?, false),
+        Command::Stop(which) => (which.call(client, Some(("stop", json!({})))).await?, false),
+        Command::Resume { which, manner } => {
             let body = json!({"failures_max": manner.failures_max});
-            (call(client, Method::POST, &[&name, "resume"], body).await?, !manner.detach)
+            (which.call(client, Some(("resume", body))).await?, !manner.detach)
         }
     };
     let status = if waits { follow(client, status).await? } else { status };
@@ -116,10 +125,18 @@ pub async fn run(manage: super::Manage<Command>) -> Result<()> {
     Ok(())
 }
 
-async fn call(client: &Client, method: Method, path: &[&str], body: Value) -> Result<Value> {
-    let request =
-        client.api(method.clone(), &[&["migrations"], path].concat())?.query(&[("team", &client.team)]);
-    client.json(if method == Method::GET { request } else { request.json(&body) }).await
+impl Which {
+    /// Shows it, unless given an action and its body.
+    async fn call(&self, client: &Client, action: Option<(&str, Value)>) -> Result<Value> {
+        let request = match action {
+            Some((action, body)) => {
+                client.api(Method::POST, &["migrations", &self.name, action])?.json(&body)
+            }
+            None => client.api(Method::GET, &["migrations", &self.name])?,
+        };
+        let query = [("team", &client.team), ("group", &self.group), ("prefix", &self.prefix)];
+        client.json(request.query(&query)).await
+    }
 }
 
 fn read_script(file: &Path) -> Result<String> {
@@ -134,15 +151,31 @@ fn read_script(file: &Path) -> Result<String> {
     Ok(sql)
 }
 
+async fn list(client: &Client) -> Result<Value> {
+    client.json(client.api(Method::GET, &["migrations"])?.query(&[("team", &client.team)])).await
+}
+
+/// Another job may have started one of the same name since, whose outcome says nothing of this one's.
+async fn refresh(client: &Client, known: &Value) -> Result<Value> {
+    let is_it = |it: &Value| ["name", "group", "prefix"].iter().all(|field| it[field] == known[field]);
+    let name = known["name"].as_str().context("the answer has no name")?.into();
+    let latest = Which { name, group: None, prefix: None }.call(client, None).await?;
+    if is_it(&latest) {
+        return Ok(latest);
+    }
+    let list = list(client).await?;
+    let found = list["migrations"].as_array().into_iter().flatten().find(|it| is_it(it));
+    found.cloned().context("the migration is no longer listed")
+}
+
 async fn follow(client: &Client, mut status: Value) -> Result<Value> {
-    let (name, mut heard) =
-        (status["name"].as_str().context("the answer has no name")?.to_owned(), Instant::now());
+    let mut heard = Instant::now();
     let bar = indicatif::ProgressBar::no_length();
     while status["state"] == "running" {
         status["total"].as_u64().inspect(|total| bar.set_length(*total));
         bar.set_position(status["migrated"].as_u64().unwrap_or(0));
         tokio::time::sleep(LOOK_EVERY).await;
-        match call(client, Method::GET, &[&name], Value::Null).await {
+        match refresh(client, &status).await {
             Ok(newer) => (status, heard) = (newer, Instant::now()),
             Err(_) if heard.elapsed() < SILENCE_MAX => {}
             Err(error) => return Err(error.context("the migration may still be running")),

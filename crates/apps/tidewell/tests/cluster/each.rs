@@ -97,9 +97,9 @@ async fn a_migration_keeps_to_its_tokens_reach_and_ends_with_it() {
         assert_eq!(api.call("POST", "migrations/one/stop", Value::Null).await.unwrap_err().status, 404);
     }
     assert_eq!(red.post("migrations/one/stop", Value::Null).await["state"], "stopped");
-    let namesake = json!({"name": "one", "prefix": "other", "sql": "DELETE FROM posts"});
-    assert_eq!(other.call("POST", "migrations", namesake).await.unwrap_err().code, "NAME_TAKEN");
-    own.post("migrations/one/resume", Value::Null).await;
+    other.post("migrations", json!({"name": "one", "prefix": "other", "sql": "DELETE FROM posts"})).await;
+    other.post("migrations/one/stop", Value::Null).await;
+    assert_eq!(own.post("migrations/one/resume", Value::Null).await["prefix"], "t-");
     red.call("DELETE", "tokens/t-", Value::Null).await.unwrap();
     quota(json!({"awake": null})).await;
     eventually("it stops", async || {

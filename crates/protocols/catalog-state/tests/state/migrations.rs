@@ -85,3 +85,32 @@ fn a_migration_is_not_done_in_a_round_in_which_a_database_came_that_may_lack_it(
     before.ok(branch(1, Some(1)));
     before.ok(advance(1, 2, State::Done));
 }
+
+#[test]
+fn each_reach_keeps_its_own_latest_and_the_fullest_gives_way() {
+    let mut catalog = Catalog::default();
+    catalog.ok(start(0, "old", 1));
+    catalog.ok(advance(1, 2, State::Done));
+    let run = |catalog: &mut Catalog, name: &str, prefix: String, reach: &str| {
+        let round = read::round(&catalog.table, &None);
+        let (selection, mark) = (Selection { prefix, ..Selection::default() }, 10 * round);
+        let migration = Migration { name: name.into(), selection, mark, ..Migration::default() }.into();
+        let change = MigrationChange::StartWithin { round, migration, reach: reach.into() }.into();
+        let command = Command::ChangeMigration { team: None, change };
+        catalog.ok(command.clone());
+        catalog.ok(command.clone());
+        catalog.ok(advance(mark, mark + 1, State::Done));
+        assert_eq!(catalog.run(command), Err(Refusal::Superseded));
+    };
+    let kept = |catalog: &Catalog, name: Option<&str>| {
+        read::migrations(&catalog.table, &ReadMigrations { team: None, name: name.map(Into::into) }).1.len()
+    };
+    run(&mut catalog, "old", "t-".into(), "");
+    (0..30).for_each(|number| run(&mut catalog, "old", format!("pr-{number}"), "prefix pr-"));
+    assert_eq!(kept(&catalog, Some("old")), 21);
+    (0..100)
+        .for_each(|number| run(&mut catalog, "new", format!("x-{number}"), &format!("group {}", number % 4)));
+    let (_, all) = read::migrations(&catalog.table, &ReadMigrations { team: None, name: None });
+    assert_eq!((all.len(), &*all[0].selection.prefix), (60, "t-"));
+    assert_eq!(catalog.table.keys().filter(|key| key.starts_with(b"j")).count(), 61);
+}

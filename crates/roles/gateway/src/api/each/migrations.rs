@@ -1,26 +1,20 @@
 //! The calls that start, show, stop and resume migrations.
 
 use std::num::NonZeroU64;
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tidewell_core::Timestamp;
-use tidewell_wire::catalog::{Command, Refusal};
-use tidewell_wire::migrations::{self, Failed, Migration, MigrationChange, ReadMigrations};
+use tidewell_wire::migrations::{self, Failed, Migration, ReadMigrations};
 use utoipa::{IntoParams, ToSchema};
 
 use super::reaches;
-use super::script::Script;
 use crate::api::Shared;
 use crate::api::extract::{Input, Manager, Query, rfc3339};
-use crate::auth::{Grant, Secret};
+use crate::auth::Secret;
 use crate::failure::{Failure, Result};
-use crate::gateway::Gateway;
-use crate::routing::Backoff;
 
 const NAME_BYTES_MAX: usize = 128;
 
@@ -29,6 +23,17 @@ const NAME_BYTES_MAX: usize = 128;
 pub struct Whose {
     /// For the admin. Without it, the call is about the databases that have no team.
     team: Option<String>,
+}
+
+/// A name can have a migration for each selection.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// For the admin. Without it, the call is about the databases that have no team.
+    pub(super) team: Option<String>,
+    /// With `prefix`, singles out the migration that was started for just these databases.
+    pub(super) group: Option<String>,
+    pub(super) prefix: Option<String>,
 }
 
 /// Give a group, a prefix or both.
@@ -116,72 +121,6 @@ impl From<Migration> for MigrationStatus {
     }
 }
 
-impl Gateway {
-    async fn migration(&self, grant: &Grant, team: Option<String>, name: &str) -> Result<Migration> {
-        let read = ReadMigrations { team: grant.acting_for(team)?, name: Some(name.into()) };
-        let ((_, mut found), _) = self.read_many(grant, &read).await?;
-        let found = found.pop().filter(|it| reaches(grant, &it.selection));
-        found.ok_or_else(|| Failure::not_found(format_args!("there is no migration named {name:?}")))
-    }
-
-    /// Starts it from the first database under the caller's token, unless it is running.
-    async fn start_migration(
-        self: &Arc<Self>,
-        caller: &Grant,
-        secret: &Secret,
-        wanted: Migration,
-    ) -> Result<(StatusCode, Json<MigrationStatus>)> {
-        let Migration { name, selection, sql, failures_max, .. } = wanted;
-        if let Some(why) =
-            tidewell_sql_text::comment_refusal(&sql).or(tidewell_sql_text::failed_dump_refusal(&sql))
-        {
-            return Err(Failure::bad_request(why));
-        }
-        let grant = secret.store(caller);
-        let (started, mark) = (Timestamp::now(), rand::random());
-        let new =
-            Migration { name, selection, sql, failures_max, grant, started, mark, ..Migration::default() };
-        let start = Backoff::new(self.hold_time()).retry(|| self.try_to_start(caller, &new));
-        Ok((StatusCode::ACCEPTED, Json(self.durably(start).await?.into())))
-    }
-
-    async fn try_to_start(self: &Arc<Self>, caller: &Grant, new: &Migration) -> Result<Migration> {
-        let (team, name) = (new.selection.team.clone(), &new.name);
-        let script = Script::new(name, &new.sql)?;
-
-        let (round, mut known) =
-            self.node.catalog.call(&ReadMigrations { team: team.clone(), name: Some(name.clone()) }).await?;
-        if let Some(known) = known.pop() {
-            let is_same = Script::new(name, &known.sql)?.digest == script.digest;
-            if is_same && known.state == migrations::State::Running && known.selection == new.selection {
-                return Ok(known);
-            } else if !is_same && known.progress.migrated + known.progress.migrated_ahead > 0 {
-                return Err(Failure::conflict(
-                    "NAME_TAKEN",
-                    format_args!("databases have had another script as `{name}`: give this one a new name"),
-                ));
-            } else if known.state != migrations::State::Done && !reaches(caller, &known.selection) {
-                // This one would take its place, and it could no longer be shown or resumed.
-                return Err(Failure::conflict(
-                    "NAME_TAKEN",
-                    format_args!(
-                        "a migration named `{name}` is unfinished on databases outside this token's reach"
-                    ),
-                ));
-            }
-        }
-        let change = MigrationChange::Start { round, migration: new.clone().into() }.into();
-        match self.propose(&caller.guard().over(Command::ChangeMigration { team, change })).await?.verdict {
-            Err(Refusal::Superseded) => {
-                return Err(Failure::unavailable("the team's migrations keep changing"));
-            }
-            verdict => verdict?,
-        }
-        self.run_migration(new.clone());
-        Ok(new.clone())
-    }
-}
-
 /// Start applying a script once to each database of a group or a prefix
 ///
 /// Repeating the call is harmless, and resumes a migration that has ended.
@@ -201,16 +140,11 @@ pub async fn start_migration(
     }
     let selection = gateway.select(&grant, [team, group, prefix]).await?;
     let failures_max = failures_max.map_or(1, u64::from);
-    gateway
-        .start_migration(
-            &grant,
-            &secret,
-            Migration { name, selection, sql, failures_max, ..Migration::default() },
-        )
-        .await
+    let wanted = Migration { name, selection, sql, failures_max, ..Migration::default() };
+    Ok((StatusCode::ACCEPTED, Json(gateway.start_migration(&grant, &secret, wanted).await?.into())))
 }
 
-/// List the latest 20 migrations, oldest first
+/// List the latest migrations, oldest first
 #[utoipa::path(get, path = "/api/v1/migrations", params(Whose), responses((status = 200, body = MigrationList)))]
 pub async fn list_migrations(
     State(gateway): Shared,
@@ -224,32 +158,32 @@ pub async fn list_migrations(
 }
 
 /// Show a migration's progress
-#[utoipa::path(get, path = "/api/v1/migrations/{name}", params(("name" = String, Path), Whose),
+#[utoipa::path(get, path = "/api/v1/migrations/{name}", params(("name" = String, Path), Which),
     responses((status = 200, body = MigrationStatus)))]
 pub async fn show_migration(
     State(gateway): Shared,
     Manager(grant): Manager,
     name: Result<Path<String>, PathRejection>,
-    Query(Whose { team }): Query<Whose>,
+    Query(which): Query<Which>,
 ) -> Result<Json<MigrationStatus>> {
-    Ok(Json(gateway.migration(&grant, team, &name.map_err(Failure::bad_request)?).await?.into()))
+    Ok(Json(gateway.namesakes(&grant, &which, &name.map_err(Failure::bad_request)?).await?.latest().into()))
 }
 
 /// Stop a migration
 ///
 /// Its gateway hears of that within a second.
-#[utoipa::path(post, path = "/api/v1/migrations/{name}/stop", params(("name" = String, Path), Whose),
+#[utoipa::path(post, path = "/api/v1/migrations/{name}/stop", params(("name" = String, Path), Which),
     responses((status = 200, body = MigrationStatus)))]
 pub async fn stop_migration(
     State(gateway): Shared,
     Manager(grant): Manager,
     name: Result<Path<String>, PathRejection>,
-    Query(Whose { team }): Query<Whose>,
+    Query(which): Query<Which>,
 ) -> Result<Json<MigrationStatus>> {
     let Path(name) = name.map_err(Failure::bad_request)?;
     let stop = async {
         loop {
-            let found = gateway.migration(&grant, team.clone(), &name).await?;
+            let found = gateway.namesakes(&grant, &which, &name).await?.running_or_latest();
             let state = migrations::State::Stopped("it was told to stop".into());
             if found.state != migrations::State::Running {
                 return Ok(found);
@@ -262,17 +196,19 @@ pub async fn stop_migration(
 }
 
 /// Resume a migration, for each of its databases that lacks it
-#[utoipa::path(post, path = "/api/v1/migrations/{name}/resume", params(("name" = String, Path), Whose),
+#[utoipa::path(post, path = "/api/v1/migrations/{name}/resume", params(("name" = String, Path), Which),
     request_body = Option<Resumption>, responses((status = 202, body = MigrationStatus)))]
 pub async fn resume_migration(
     State(gateway): Shared,
     Manager(grant): Manager,
     name: Result<Path<String>, PathRejection>,
-    Query(Whose { team }): Query<Whose>,
+    Query(which): Query<Which>,
     secret: Secret,
     Input(Resumption { failures_max }): Input<Resumption>,
 ) -> Result<(StatusCode, Json<MigrationStatus>)> {
-    let known = gateway.migration(&grant, team, &name.map_err(Failure::bad_request)?).await?;
+    let known =
+        gateway.namesakes(&grant, &which, &name.map_err(Failure::bad_request)?).await?.into_resumable()?;
     let failures_max = failures_max.map_or(known.failures_max, u64::from);
-    gateway.start_migration(&grant, &secret, Migration { failures_max, ..known }).await
+    let resumed = gateway.start_migration(&grant, &secret, Migration { failures_max, ..known }).await?;
+    Ok((StatusCode::ACCEPTED, Json(resumed.into())))
 }

@@ -2,9 +2,11 @@
 
 mod foreign_keys;
 pub mod migrations;
+mod namesakes;
 pub mod query;
 mod runner;
 mod script;
+mod start;
 mod take_over;
 mod window;
 
