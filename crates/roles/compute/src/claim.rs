@@ -121,6 +121,10 @@ impl Claim {
         let newer = self.row.send_if_modified(|known| {
             let newer = row.version > known.version;
             if newer {
+                let is_halted = |row: &Row| row.extras.allowance.as_ref().is_some_and(|it| it.halt.is_some());
+                if is_halted(known) && !is_halted(row) {
+                    self.spending.note_lift();
+                }
                 *known = Arc::new(row.clone());
                 self.is_capped.store(row.extras.allowance.is_some(), Relaxed);
             }

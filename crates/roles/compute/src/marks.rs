@@ -30,6 +30,7 @@ use crate::database::Database;
 use crate::failure;
 use crate::pages::{Snapshot, server};
 use crate::permit::{Permit, Running};
+use crate::spending::Stage;
 
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -179,8 +180,9 @@ impl Database {
     ) -> Result<Vec<Vec<Value>>, ComputeError> {
         let (mut session, requests) =
             (self.engine.session(SessionState::default()), [StreamRequest::Batch { batch }]);
-        let results =
-            Permit::new(0, Token::Admin, self.clone()).over(session.pipeline(&requests, access)).await?;
+        let results = Permit::new(0, Token::Admin, self.clone(), Stage::New)
+            .over(session.pipeline(&requests, access))
+            .await?;
         let steps = results.and_then(|mut results| match results.remove(0).into_result()? {
             StreamResponse::Batch { result } => result.whole(),
             _ => unreachable!("a batch is answered as one"),

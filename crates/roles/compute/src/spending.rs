@@ -10,6 +10,15 @@ use tidewell_wire::compute::ComputeError;
 
 use crate::failure;
 
+/// How far a request's transaction has come, which decides whether a block or a budget refuses it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    New,
+    Begun,
+    /// The request only closes its stream. To refuse that would leave the transaction with its lock.
+    Closing,
+}
+
 #[derive(Default)]
 pub struct Spending {
     /// The bytes of answers that gateways pass on, and of those that they translate and count themselves.
@@ -18,6 +27,8 @@ pub struct Spending {
     pub is_overdrawn: AtomicBool,
     /// Work has gone on for too long since the database stopped taking new transactions.
     pub has_overstayed: AtomicBool,
+    /// A halt has ended since the supervisor last looked, so the next has a grace of its own.
+    pub was_lifted: AtomicBool,
 }
 
 impl Spending {
@@ -41,6 +52,11 @@ impl Spending {
             }
             None => Ok(()),
         }
+    }
+
+    pub fn note_lift(&self) {
+        self.was_lifted.store(true, Relaxed);
+        self.has_overstayed.store(false, Relaxed);
     }
 
     pub fn leeway(&self, allowance: Allowance) -> Leeway {

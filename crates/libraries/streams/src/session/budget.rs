@@ -1,4 +1,5 @@
-//! Holds the later statements of a request to the host's budget or block. The host has admitted the first.
+//! Holds each statement of a request to the host's budget or block. The host admits any request that arrives in a
+//! transaction, though it may go on to begin another.
 //!
 //! A request's rows count as it ends, since the host may yet have it run again. Those of a long one count sooner if they
 //! could pass the budget, and the host must then not repeat it.
@@ -6,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use tidewell_engine::Counts;
-use tidewell_hrana::{Error, code};
+use tidewell_hrana::{Error, Standing, code};
 use tidewell_sql_text::{self as sql, Kind};
 
 use super::request::Request;
@@ -17,17 +18,18 @@ const LONG: Duration = Duration::from_millis(500);
 impl Request<'_> {
     /// Due before each statement.
     pub(super) fn check_budget(&mut self, text: &str, now: Instant) -> Result<(), Error> {
-        let Some(began) = self.began else {
-            self.began = Some(now);
-            return Ok(());
-        };
+        let is_first = self.began.is_none();
+        let began = *self.began.get_or_insert(now);
         let Some(leeway) = self.stream.database.storage().leeway() else { return Ok(()) };
         if now - began >= LONG {
             self.count_early(&leeway)?;
         }
         // A client puts its settings back after a transaction, and would take that failure for the transaction's.
-        let is_setting = || matches!(sql::statements(text).next().map(Kind::of), Some(Kind::Pragma { .. }));
-        leeway.refusal.filter(|_| !self.stream.has_live_transaction() && !is_setting()).map_or(Ok(()), Err)
+        let is_setting =
+            || matches!(sql::statements(text).next().map(Kind::of), Some(Kind::Pragma { may_write: false }));
+        let continues =
+            self.stream.has_live_transaction() || is_first && self.stream.standing() == Standing::Open;
+        leeway.refusal.filter(|_| !continues && !is_setting()).map_or(Ok(()), Err)
     }
 
     fn count_early(&mut self, leeway: &Leeway) -> Result<(), Error> {

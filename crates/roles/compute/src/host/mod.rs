@@ -46,6 +46,7 @@ use crate::database::{Commons, Database, Visit};
 use crate::failure;
 use crate::ownership::Event;
 use crate::pages::Paging;
+use crate::spending::Stage;
 
 /// How long a request waits for a wake, a take-over or a suspend. They go on without it.
 const WAIT_MAX: Duration = Duration::from_secs(20);
@@ -93,7 +94,7 @@ impl Host {
         self: &Arc<Self>,
         target: &Target,
         stream: Option<u64>,
-        is_in_transaction: bool,
+        stage: Stage,
     ) -> Result<Visit, ComputeError> {
         let (database, is_confirmed) = self.reach(target).await?;
         // Beside a busy line, a prefetch would take the database's state from the core that is using it.
@@ -104,7 +105,9 @@ impl Host {
         }
         database.check_name(target)?;
         // Before it enters, so that refused requests don't keep the database awake.
-        database.claim().admit(is_in_transaction)?;
+        if stage != Stage::Closing {
+            database.claim().admit(stage == Stage::Begun)?;
+        }
         loop {
             match database.enter(stream, is_confirmed) {
                 Err(ComputeError::NotHere) => Box::pin(self.unless_ending(until_reopened(&database))).await?,

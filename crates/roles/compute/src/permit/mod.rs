@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use crate::database::{Database, Side};
 use crate::failure;
 use crate::primary::Requester;
+use crate::spending::Stage;
 use crate::streams::Lineage;
 
 pub const TOKEN_ENDED: &str = "its token expired or was revoked";
@@ -39,6 +40,7 @@ pub struct Permit {
     request: u64,
     token: Token,
     database: Arc<Database>,
+    stage: Stage,
     /// When the primary last knew that it had not been replaced, and so would hear of a revocation.
     vouched: Mutex<Instant>,
     has_allowed_commit: AtomicBool,
@@ -54,10 +56,7 @@ impl Requester for Running {
     ) -> Result<(), ComputeError> {
         tidewell_admission::keep();
         let permit = RUNNING.with(Arc::clone);
-        permit.check().await?;
-        if let Some(setting) = permit.database.claim().limits().block_on_writes() {
-            return Err(blocked(setting));
-        }
+        permit.check_write().await?;
         last_check()?;
         // Noted now, since the request may be cut off at any moment after its record is queued.
         if let Some(lineage) = permit.lineage.get() {
@@ -70,6 +69,10 @@ impl Requester for Running {
         }
         permit.has_allowed_commit.store(true, Relaxed);
         Ok(())
+    }
+
+    async fn allow_upload() -> Result<(), ComputeError> {
+        RUNNING.with(Arc::clone).check_write().await
     }
 
     fn token() -> Token {
@@ -153,11 +156,12 @@ fn revoked() -> ComputeError {
 }
 
 impl Permit {
-    pub fn new(request: u64, token: Token, database: Arc<Database>) -> Arc<Self> {
+    pub fn new(request: u64, token: Token, database: Arc<Database>, stage: Stage) -> Arc<Self> {
         Arc::new(Self {
             request,
             token,
             database,
+            stage,
             vouched: Mutex::new(Instant::now()),
             has_allowed_commit: false.into(),
             lineage: OnceLock::new(),
@@ -184,12 +188,21 @@ impl Permit {
 
     fn require_unblocked(&self) -> Result<(), ComputeError> {
         let claim = self.database.claim();
-        if claim.limits().block_reads { Err(blocked("block_reads")) } else { claim.admit(true) }
+        match self.stage {
+            Stage::Closing => Ok(()),
+            _ if claim.limits().block_reads => Err(blocked("block_reads")),
+            _ => claim.admit(true),
+        }
     }
 
     async fn check(&self) -> Result<(), ComputeError> {
         self.require_unblocked()?;
         check(&self.token, &self.database).await
+    }
+
+    async fn check_write(&self) -> Result<(), ComputeError> {
+        self.check().await?;
+        self.database.claim().limits().block_on_writes().map_or(Ok(()), |setting| Err(blocked(setting)))
     }
 
     /// The last check before results leave. A compute that is cut off hears of no revocation, so it stops answering.

@@ -47,6 +47,7 @@ impl<R: Requester> Turn<R> {
         mut record: Record,
         mut commit: Commit,
     ) -> Result<Arc<dyn tidewell_engine::Snapshot>, ComputeError> {
+        R::allow_upload().await?;
         commit.rewind();
         let bytes = commit.bytes();
         let pages = self.primary.pages.clone();
@@ -151,10 +152,12 @@ async fn unless_stuck<T>(
     Err(failure::unavailable(format_args!("a transaction this large goes to the store, {why}")))
 }
 
-/// A restore's pin is taken back when dropped, unless a queued record names it. The catalog drops the rest by itself.
+/// Unless a queued record names it, dropping it takes a restore's pin back, or deletes an upload's objects. The catalog drops
+/// the other pins by itself.
 pub(super) struct Pinned {
     pub id: PinId,
     claim: Option<Arc<Claim>>,
+    is_upload: bool,
 }
 
 impl Pinned {
@@ -166,7 +169,7 @@ impl Pinned {
     ) -> Result<Self, ComputeError> {
         let (catalog, database) = (&claim.context.node.catalog, claim.database());
 
-        let pinned = Self { id: PinId::random(), claim: Some(claim.clone()) };
+        let pinned = Self { id: PinId::random(), claim: Some(claim.clone()), is_upload: false };
         let pin = Pin { id: pinned.id, database, purpose: PinPurpose::Restore { position, term } };
         match catalog.call(&Command::Pin(pin.clone())).await.map_err(failure::unavailable)?.verdict {
             Ok(()) => {
@@ -201,7 +204,7 @@ impl Pinned {
                 tokio::time::sleep(PIN_AGAIN_AFTER).await;
             }
         });
-        Self { id, claim: None }
+        Self { id, claim: Some(claim.clone()), is_upload: true }
     }
 
     fn keep(mut self) {
@@ -231,7 +234,12 @@ async fn witness_the_catalog(claim: &Claim) -> Result<(), ComputeError> {
 
 impl Drop for Pinned {
     fn drop(&mut self) {
-        if let Some(claim) = self.claim.take() {
+        let Some(claim) = self.claim.take() else { return };
+        if self.is_upload {
+            // Its pin is spent only by a later commit or a suspend. That sweep takes whatever this misses.
+            let (store, prefix) = (claim.context.store.clone(), upload_prefix(claim.database(), self.id));
+            tokio::spawn(async move { store.delete(store.list(&prefix).await?).await });
+        } else {
             let command = Command::Unpin { database: claim.database(), pin: self.id };
             tokio::spawn(async move { claim.context.node.catalog.call(&command).await });
         }

@@ -9,6 +9,9 @@ pub trait Requester: Send + Sync + 'static {
 
     fn origin() -> Origin;
 
+    /// Refuses a large commit before its pages go to the store, if it would be refused afterwards.
+    fn allow_upload() -> impl Future<Output = Result<(), ComputeError>> + Send;
+
     /// The last check before a record goes to the log.
     /// `last_check` is made after the last wait.
     fn allow_commit(

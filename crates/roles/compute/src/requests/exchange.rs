@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidewell_admission::{Pass, Standing as Entry};
 use tidewell_core::Position;
 use tidewell_engine::Access;
-use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamState, code};
+use tidewell_hrana::{Dialect, Error, Form, Manner, Standing, StreamRequest, StreamState, code};
 use tidewell_log_client::End;
 use tidewell_net::Link;
 use tidewell_sql_text::{SessionState, guess};
@@ -26,6 +26,7 @@ use crate::database::{Side, Visit};
 use crate::failure;
 use crate::permit::{self, Permit};
 use crate::primary::DURABLE_WAIT_MAX;
+use crate::spending::Stage;
 use crate::streams::{GATEWAY_LOST, Lineage, Ticket};
 
 enum Confirmation {
@@ -94,13 +95,17 @@ impl Exchange {
             && baton.as_ref().is_some_and(|baton| baton.state.standing == Standing::Open);
         let manner = Manner { no_url: manner.no_url.filter(|_| can_write && !is_excused), ..manner };
         let held = baton.as_ref().filter(|baton| baton.held_by.as_ref() == Some(context.node.process()));
-        let is_in_transaction = baton.as_ref().is_some_and(Baton::in_transaction);
-        let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream), is_in_transaction).await?;
+        let stage = match (baton.as_ref().is_some_and(Baton::in_transaction), form) {
+            (false, _) => Stage::New,
+            (true, Form::Pipeline([StreamRequest::Close])) => Stage::Closing,
+            (true, _) => Stage::Begun,
+        };
+        let mut visit = host.visit(&sql.target, held.map(|baton| baton.stream), stage).await?;
         if let Some(bound) = standpoint.as_ref().filter(|_| !sql.resent) {
             repeats::require_within(&visit, bound)?;
         }
         visit.buffer(sql.body.len());
-        let permit = Permit::new(sql.id, sql.token.clone(), visit.clone());
+        let permit = Permit::new(sql.id, sql.token.clone(), visit.clone(), stage);
         permit.check_epoch().await?;
         if let Side::Replica(replica) = &visit.side {
             let position = sql.min_position.max(baton.as_ref().map(|baton| baton.position));

@@ -30,6 +30,7 @@ pub use self::desk::Desk;
 use self::parts::Reply;
 use crate::host::Host;
 use crate::permit::Permit;
+use crate::spending::Stage;
 
 /// A larger body stays unparsed until its turn in the line.
 const EARLY_BYTES_MAX: usize = 16 << 10;
@@ -85,7 +86,7 @@ pub async fn restore(
     gateway: Link,
 ) -> Result<Option<Position>, ComputeError> {
     let Restore { id, target, position, token } = call;
-    let visit = desk.host.visit(&target, None, false).await?;
+    let visit = desk.host.visit(&target, None, Stage::New).await?;
     let work = visit.restore(position, || desk.abandoned.has(id) || gateway.is_closed());
-    Permit::new(id, token, visit.clone()).over(blamed(target.database, work)).await?
+    Permit::new(id, token, visit.clone(), Stage::New).over(blamed(target.database, work)).await?
 }

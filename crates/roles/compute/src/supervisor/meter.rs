@@ -94,6 +94,9 @@ async fn follow_allowance(database: &Database) {
         }
         let is_overdrawn = is_past_share && unheard_since.is_some_and(|since| now >= since + PATIENCE);
         spending.is_overdrawn.store(is_overdrawn, Relaxed);
+        if spending.was_lifted.swap(false, Relaxed) {
+            stopped_at = None;
+        }
         stopped_at =
             (is_overdrawn || allowance.halt.is_some()).then(|| stopped_at.unwrap_or(usage.active_us));
         spending
