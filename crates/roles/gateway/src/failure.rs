@@ -235,7 +235,9 @@ impl From<ComputeError> for Failure {
             ComputeError::StoreDown => Self::unavailable(error),
             ComputeError::Unavailable { reason }
             | ComputeError::Invalid { status: 503, message: reason, .. } => Self::unavailable(reason),
-            ComputeError::OutcomeUnknown => Self::outcome_unknown("the request was cut off by a fail-over"),
+            ComputeError::OutcomeUnknown => Self::outcome_unknown(
+                "the request was cut off by a fail-over, a block, a budget or the end of its token",
+            ),
             ComputeError::Damaged(cause) => Self::damaged(cause),
             ComputeError::Invalid { status, code, message } => {
                 let status = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);

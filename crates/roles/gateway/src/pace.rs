@@ -56,6 +56,8 @@ pub struct Pace {
     fronts: Shares,
     /// Apart from that of calls, since a call waits for it in its own turn.
     rows: Shares,
+    /// One of each team's forbidden calls at a time is recorded.
+    pub attempts: Shares,
     /// The running mean, and when it last took in a call.
     took: Mutex<(Duration, Instant)>,
     count_gateways: Box<dyn Fn() -> usize + Send + Sync>,
@@ -128,6 +130,7 @@ impl Pace {
             calls,
             fronts: Shares::new(usize::MAX, 1),
             rows,
+            attempts: Shares::new(usize::MAX, 1),
             took: Mutex::new((SLOW, Instant::now())),
             count_gateways: Box::new(count_gateways),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use reqwest::header::HeaderMap;
-use reqwest::{Method, RequestBuilder, Response, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde_json::Value;
 use tidewell_hrana::code;
 
@@ -97,7 +97,13 @@ fn is_own(path: &Path) -> bool {
 /// The failure of a request that never left, or that the cluster itself turned down.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Refused(String);
+pub struct Refused(String, Option<StatusCode>);
+
+impl Refused {
+    pub fn is_not_found(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(Self(_, Some(StatusCode::NOT_FOUND))))
+    }
+}
 
 #[derive(Clone)]
 pub struct Client {
@@ -163,7 +169,7 @@ impl Client {
             let is_unsent = error.is_connect();
             let failure = format!("{}: {}", self.base, anyhow!(error).root_cause());
             match is_unsent {
-                true => Refused(format!("can't reach {failure}")).into(),
+                true => Refused(format!("can't reach {failure}"), None).into(),
                 false => anyhow!("got no answer from {failure}"),
             }
         })?;
@@ -174,7 +180,7 @@ impl Client {
         let body: Value = response.json().await.unwrap_or_default();
         match body["message"].as_str() {
             Some(message) if body["code"].as_str().is_some_and(|code| code != code::OUTCOME_UNKNOWN) => {
-                bail!(Refused(message.into()))
+                bail!(Refused(message.into(), Some(status)))
             }
             Some(message) => bail!("{message}"),
             None => bail!("{} answered {status}", self.base),

@@ -131,7 +131,16 @@ pub async fn tokens(command: Tokens, client: &Client) -> Result<Report> {
             list(
                 client,
                 "tokens",
-                &["name", "access", "group", "prefix", "branch_from", "created_at", "expires_at"],
+                &[
+                    "name",
+                    "access",
+                    "group",
+                    "prefix",
+                    "branch_from",
+                    "created_at",
+                    "expires_at",
+                    "databases_max",
+                ],
             )
             .await
         }

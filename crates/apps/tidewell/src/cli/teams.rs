@@ -146,6 +146,9 @@ pub async fn run(command: Command, client: &Client) -> Result<Report> {
             client.json(client.api(Method::DELETE, &["teams", &name])?).await?,
             format!("Deleted {name}"),
         ),
-        Command::Mine => Report::fields(client.get(&["account"]).await?),
+        Command::Mine => Report::fields(match &client.team {
+            Some(team) => client.get(&["teams", team]).await?,
+            None => client.get(&["account"]).await?,
+        }),
     })
 }

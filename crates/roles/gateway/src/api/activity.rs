@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Query, page_length};
+use super::extract::{Caller, Manager, Query, page_length};
 use super::state::computes_of;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -151,7 +151,7 @@ pub async fn running(State(gateway): Shared, database: super::extract::Database)
 pub async fn cancel(
     State(gateway): Shared,
     meant: Meant,
-    Caller(grant): Caller,
+    Manager(grant): Manager,
     Path((name, id)): Path<(String, String)>,
 ) -> Result<StatusCode> {
     let row = gateway.lookup(&grant, &name, meant).await?;

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tidewell_core::Timestamp;
 use tidewell_wire::audit::{AuditEntry, Author, CallKind, ReadAudit};
 use tidewell_wire::catalog::Lookup;
-use tidewell_wire::keyring::Access;
+use tidewell_wire::keyring::{Access, Reach};
 use tidewell_wire::version::Version;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -83,16 +83,25 @@ pub async fn record(
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let route = route.as_str().trim_start_matches("/api/v1/");
     let is_file = route == "databases/{name}/file";
+    let only_reads = matches!(method, Method::GET | Method::HEAD) && !is_file;
     let grant = match gateway.authority.authenticate(bearer(request.headers())).await? {
         grant if is_file && method != Method::PUT && grant.may_export() => {
             gateway.check_still(&grant).await.map(|()| grant)?
         }
         grant if route == "queries" && grant.may_query_each() => grant,
-        grant if grant.access() != Access::Manage => return Ok(next.run(request).await),
-        grant => grant,
+        grant if grant.access() == Access::Manage => grant,
+        // An application signs such tokens for its users, who must not be able to fill its log.
+        grant if only_reads || matches!(grant.reach(), Reach::Database(_)) => {
+            return Ok(next.run(request).await);
+        }
+        grant => {
+            let response = next.run(request).await;
+            gateway.record_attempt(&grant, new_entry(&grant, &method, &uri, ""), response.status()).await?;
+            return Ok(response);
+        }
     };
     let cost = pace::cost(&method, route);
-    if matches!(method, Method::GET | Method::HEAD) && !is_file {
+    if only_reads {
         return gateway.pace.run(&grant, cost, next.run(request)).await;
     }
     let mut body = bytes::Bytes::new();
@@ -183,6 +192,17 @@ impl Gateway {
             }
         }
         Ok(response)
+    }
+
+    /// For a call that a token which manages nothing has been refused. A team's are recorded one at a time, so a flood of them
+    /// doesn't hold up the call that revokes the token.
+    async fn record_attempt(&self, grant: &Grant, entry: AuditEntry, status: StatusCode) -> Result<()> {
+        let _turn = self.turn(self.pace.attempts.of(grant.tenant()), "forbidden calls").await?;
+        if self.check_still(grant).await.is_ok() {
+            let entry = AuditEntry { status: Some(status.as_u16()), ..entry };
+            self.pace.run(grant, 1, self.recorder.record(&entry, CallKind::Routine)).await??;
+        }
+        Ok(())
     }
 
     /// Says whose log the admin's call belongs in. `named` is the name or id in its path. If it branches or copies a

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewell_core::DatabaseId;
-use tidewell_wire::budget::{Budget, Halt, ReadAllowances, ReadTabs, Tab, Terms};
+use tidewell_wire::budget::{Allowance, Budget, Halt, ReadAllowances, ReadTabs, Tab, Terms};
 use tidewell_wire::catalog::{Command, Refusal, RowsChanged};
 use tidewell_wire::names::ReadAllOusted;
 use tidewell_wire::row::Row;
 use tidewell_wire::version::Version;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 use utoipa::ToSchema;
 
 use super::Shared;
@@ -100,36 +101,39 @@ impl Gateway {
         } else if !self.node.versions().may_use(Version::RELEASE_0_4) {
             return Ok(None);
         }
-        self.read_halt(row.id).await
+        Ok(self.allowance(row.id).await?.and_then(|allowance| allowance.halt))
     }
 
-    async fn read_halt(&self, database: DatabaseId) -> Result<Option<Halt>> {
-        let allowance = self.node.catalog.call(&ReadAllowances(vec![database])).await?.pop().flatten();
-        Ok(allowance.and_then(|allowance| allowance.halt))
+    /// Absent if the database is under no budget or block.
+    async fn allowance(&self, database: DatabaseId) -> Result<Option<Allowance>> {
+        Ok(self.node.catalog.call(&ReadAllowances(vec![database])).await?.pop().flatten())
     }
 
-    pub(super) async fn require_unhalted(&self, row: &Row) -> Result<()> {
-        self.halt(row).await?.map_or(Ok(()), |halt| Err(Refusal::Halted(halt).into()))
+    /// For a row that is yet to be made.
+    pub(super) async fn require_team_unblocked(&self, row: &Row) -> Result<()> {
+        match &row.team {
+            Some(team) if self.tab(team).await?.terms.is_blocked => {
+                Err(Refusal::Halted(Halt::Blocked).into())
+            }
+            _ => Ok(()),
+        }
     }
 
-    /// Breaks a long export off.
+    /// Breaks a long export off. Only one that was last known to be under a budget waits for the catalog, or fails with it.
     pub(super) fn until_halted<T, S: Stream<Item = io::Result<T>>>(
         self: &Arc<Self>,
         row: &Row,
         chunks: S,
     ) -> impl Stream<Item = io::Result<T>> + use<T, S> {
-        let (gateway, id, mut looked) = (self.clone(), row.id, Instant::now());
         let may_halt = (row.team.is_some() || row.settings.monthly.is_some())
             && self.node.versions().may_use(Version::RELEASE_0_4);
-        chunks.and_then(move |chunk| {
-            let due = (may_halt && looked.elapsed() >= LOOK_EVERY).then(|| gateway.clone());
-            due.as_ref().inspect(|_| looked = Instant::now());
-            async move {
-                let Some(gateway) = due else { return Ok(chunk) };
-                let halt =
-                    gateway.read_halt(id).await.map_err(|failure| io::Error::other(failure.message))?;
-                halt.map_or(Ok(chunk), |halt| Err(io::Error::other(halt)))
-            }
+        let is_capped = row.settings.monthly.is_some() || row.extras.allowance.is_some();
+        let due = may_halt.then(Instant::now);
+        let watch = Watch { gateway: self.clone(), database: row.id, is_capped, due, look: None };
+        stream::try_unfold((Box::pin(chunks), watch), async |(mut chunks, mut watch)| {
+            let Some(chunk) = chunks.try_next().await? else { return Ok(None) };
+            watch.check().await.map_err(|failure| io::Error::other(failure.message))?;
+            Ok(Some((chunk, (chunks, watch))))
         })
     }
 
@@ -188,9 +192,40 @@ impl Gateway {
     }
 }
 
+/// Keeps an export's knowledge of its database's allowance fresh.
+struct Watch {
+    gateway: Arc<Gateway>,
+    database: DatabaseId,
+    is_capped: bool,
+    /// When to ask next, if ever.
+    due: Option<Instant>,
+    look: Option<AbortOnDropHandle<Result<Option<Allowance>>>>,
+}
+
+impl Watch {
+    async fn check(&mut self) -> Result<()> {
+        if self.look.is_none() && self.due.is_some_and(|due| due <= Instant::now()) {
+            let (gateway, database) = (self.gateway.clone(), self.database);
+            let look = tokio::spawn(async move { gateway.allowance(database).await });
+            (self.look, self.due) = (Some(AbortOnDropHandle::new(look)), Some(Instant::now() + LOOK_EVERY));
+        }
+        let Some(look) = self.look.take_if(|look| self.is_capped || look.is_finished()) else {
+            return Ok(());
+        };
+        match look.await.map_err(Failure::unavailable)? {
+            Ok(allowance) => {
+                self.is_capped = allowance.is_some();
+                allowance.and_then(|it| it.halt).map_or(Ok(()), |halt| Err(Refusal::Halted(halt).into()))
+            }
+            Err(_) if !self.is_capped => Ok(()),
+            Err(failure) => Err(failure),
+        }
+    }
+}
+
 /// Block a team
 ///
-/// Its databases take no new transaction, export, dump, sync, feed, branch or copy. Its data and its tokens stay.
+/// Its databases take no new transaction, export, dump, sync, feed, branch or copy, and it can import none. Its data and its tokens stay.
 #[utoipa::path(post, path = "/api/v1/teams/{name}/block", params(("name" = String, Path)),
     responses((status = 200, body = Account)))]
 pub async fn block_team(State(gateway): Shared, _: Admin, Name(name): Name) -> Result<Json<Account>> {

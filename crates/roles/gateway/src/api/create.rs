@@ -13,7 +13,6 @@ use tidewell_core::{DatabaseId, HeadRef, Loans, Position, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::copy_to;
 use tidewell_node::{Catalog, Delivered, Uploading};
-use tidewell_wire::budget::Halt;
 use tidewell_wire::catalog::{Applied, CatalogError, Command, Lookup, Refusal};
 use tidewell_wire::guard::{Guard, Named};
 use tidewell_wire::migrations::ReadRound;
@@ -30,6 +29,7 @@ use super::budgets::MonthlyChange;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Input, Manager, Time};
 use super::history::{Pinned, Point};
+use super::reading::Reading;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -259,10 +259,10 @@ impl Gateway {
         copy: bool,
     ) -> Result<Row> {
         let source = Named::from(&parent);
-        // The catalog refuses a branch for its own team's block.
-        if (copy || row.team != parent.team) && self.halt(&parent).await? == Some(Halt::Blocked) {
-            return Err(Refusal::Halted(Halt::Blocked).into());
-        }
+        let reader = grant.as_brancher_of(&parent.name).unwrap_or_else(|| grant.clone());
+        // The catalog refuses a branch that shares pages for its own team's block, which saves a call.
+        let is_unchecked = copy || row.team != parent.team || parent.head.is_none();
+        let halt = if is_unchecked { self.halt(&parent).await? } else { None };
         loop {
             if let (Point::Now, None) = (point, row.extras.round) {
                 let read = ReadRound { team: row.team.clone(), source: parent.name.clone() };
@@ -276,6 +276,7 @@ impl Gateway {
             if Named::from(&parent) != source {
                 return Err(Refusal::Moved.into());
             }
+            Reading::Branch.require(&reader, &parent, halt)?;
             let made = if copy {
                 let _turn = self.history_turn(grant).await?;
                 self.at_point(parent.clone(), point, |pinned| self.copy(grant, pinned, row.clone())).await

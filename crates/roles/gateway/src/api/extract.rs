@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use tidewell_core::Timestamp;
 use tidewell_wire::catalog::Lookup;
-use tidewell_wire::keyring::{Access, Reach};
+use tidewell_wire::keyring::Access;
 use tidewell_wire::names::join;
 use tidewell_wire::row::Row;
 
@@ -63,10 +63,8 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self> {
-        match Manager::from_request_parts(parts, gateway).await?.0 {
-            grant if *grant.reach() == Reach::All => Ok(Self(grant)),
-            _ => Err(Failure::forbidden("this call needs a token for all of the team's databases")),
-        }
+        let Manager(grant) = Manager::from_request_parts(parts, gateway).await?;
+        grant.require_whole_team().map(|()| Self(grant))
     }
 }
 
@@ -210,6 +208,10 @@ impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for Input<T> {
         let body = read_body(gateway, request.into_body()).await?;
         // A body can be held back until long after its head was let in.
         gateway.authority.authenticate(&token).await?;
+        // Serde would take a list's items for the fields, in order.
+        if json_in(&body).starts_with(b"[") {
+            return Err(Failure::bad_request("the JSON body is not valid: it must be an object"));
+        }
         serde_json::from_slice(json_in(&body))
             .map(Self)
             .map_err(|error| Failure::bad_request(format_args!("the JSON body is not valid: {error}")))

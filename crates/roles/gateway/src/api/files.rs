@@ -22,6 +22,7 @@ use super::create::with_head;
 use super::databases::{DatabaseDetail, SettingsChange};
 use super::extract::{Exporter, Manager, Name, Query, Time};
 use super::history::{Pinned, Point};
+use super::reading::Reading;
 use super::{Shared, slow_start};
 use crate::auth::Grant;
 use crate::body::Lingering;
@@ -123,18 +124,9 @@ pub async fn export(
     if grant.access() == Access::ReadOnly && !matches!(point, Point::Now) {
         return Err(Failure::forbidden("a read-only token can't read history, which has deleted rows"));
     }
-    require_unblocked(&grant, &row)?;
-    gateway.require_unhalted(&row).await?;
+    Reading::Export.require(&grant, &row, gateway.halt(&row).await?)?;
     let turn = gateway.transfer_turn(&row).await?;
     gateway.at_point(row, point, |pinned| gateway.export(grant, pinned, turn)).await
-}
-
-/// A token that manages could lift the block, so it may export.
-fn require_unblocked(grant: &Grant, row: &Row) -> Result<()> {
-    if grant.access() == Access::ReadOnly && row.settings.limits.block_reads {
-        return Err(Failure::conflict(tidewell_hrana::code::BLOCKED, "the database has block_reads set"));
-    }
-    Ok(())
 }
 
 impl Gateway {
@@ -190,12 +182,10 @@ impl Gateway {
                     gateway.check_still(&grant).await?;
                     if (grant.access() == Access::ReadOnly || grant.scope().is_some())
                         && let Some(row) = gateway.node.catalog.row(id).await?
-                    {
                         // An import's row has no name yet.
-                        if !row.name.is_empty() {
-                            grant.check(&row.name, &(&row).into())?;
-                        }
-                        return require_unblocked(&grant, &row);
+                        && !row.name.is_empty()
+                    {
+                        return Reading::Export.require(&grant, &row, None);
                     }
                     Ok(())
                 };
@@ -229,6 +219,7 @@ impl Gateway {
         if body.bytes_left() > FILE_BYTES_MAX {
             return Err(transfer::Error::TooLarge { bytes_max: FILE_BYTES_MAX }.into());
         }
+        self.require_team_unblocked(&row).await?;
         self.check_room(&row, body.bytes_left()).await?;
         // A file of unstated length is cut off at the quota too, long before it could fill the spool or the store.
         let room = match &row.team {
@@ -252,6 +243,7 @@ impl Gateway {
             _ => {}
         }
         let imported = imported?;
+        self.require_team_unblocked(&row).await?;
         let row = self
             .record(&grant, with_head(Row { page_size: imported.page_size, ..row }, imported.head), None)
             .await?;

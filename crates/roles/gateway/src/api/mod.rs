@@ -22,6 +22,7 @@ mod losses;
 mod nodes;
 mod platform;
 mod previews;
+mod reading;
 mod reads;
 mod rebuild;
 mod rename;

@@ -67,7 +67,12 @@ pub struct NewQuota {
 pub(super) fn given<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(
     from: D,
 ) -> Result<Option<Option<T>>, D::Error> {
-    Option::deserialize(from).map(Some)
+    use serde::de::Error;
+    match serde_json::Value::deserialize(from)? {
+        // Serde would take its items for a struct's fields, in order.
+        serde_json::Value::Array(_) => Err(Error::custom("a limit or a group of limits can't be a list")),
+        value => Option::deserialize(value).map(Some).map_err(Error::custom),
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -106,7 +111,8 @@ pub struct Account {
 #[serde(deny_unknown_fields)]
 pub struct NewTeam {
     name: String,
-    quota: Option<NewQuota>,
+    #[serde(default, deserialize_with = "given")]
+    quota: Option<Option<NewQuota>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -318,7 +324,8 @@ pub async fn create_team(
 ) -> Result<(StatusCode, Json<CreatedTeam>)> {
     check_name(&name)?;
     let id = rand::random();
-    let (quota, terms) = quota.unwrap_or_default().applied_to(team::Quota::default(), Terms::default());
+    let (quota, terms) =
+        quota.flatten().unwrap_or_default().applied_to(team::Quota::default(), Terms::default());
     if terms != Terms::default() {
         gateway.require_budgets().await?;
     }

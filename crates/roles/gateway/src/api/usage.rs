@@ -19,7 +19,7 @@ use tidewell_wire::team::{HourlyUsage, Payers, ReadUsage, Scope, Sum, SumUsage, 
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
-use super::extract::{Caller, Database, Query, Time, rfc3339};
+use super::extract::{Database, Manager, Query, Time, rfc3339};
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
 use crate::names::parse_name_in;
@@ -167,9 +167,12 @@ pub async fn totals(State(gateway): Shared, Database { row, .. }: Database) -> R
 pub async fn hours(
     State(gateway): Shared,
     meant: Meant,
-    Caller(grant): Caller,
+    Manager(grant): Manager,
     Query(span): Query<Span>,
 ) -> Result<Response> {
+    if span.database.is_none() {
+        grant.require_whole_team()?;
+    }
     let scope = match (span.database, grant.acting_for(span.team.clone())?) {
         (Some(name), _) => {
             let (name, team) = parse_name_in(&name, span.team.as_deref())?;
@@ -242,6 +245,15 @@ async fn stored_hours(store: &Store, scope: &Scope, hours: Range<u32>) -> Result
     stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT).try_concat().await
 }
 
+/// Rounds microseconds to whole milliseconds, whose sum is then the rounded sum.
+fn round_together<'a>(times_us: impl Iterator<Item = &'a mut u64>) {
+    let mut ahead_us = 0;
+    for us in times_us {
+        let rounded = us.saturating_sub(ahead_us).next_multiple_of(1000);
+        (ahead_us, *us) = (ahead_us + rounded - *us, rounded);
+    }
+}
+
 /// Every field is a time, a name or a number, so none needs quoting.
 fn csv(label: &str, lines: impl Iterator<Item = (String, Usage)>) -> Response {
     let mut text = format!("{label},{}\r\n", FIGURES.join(","));
@@ -312,10 +324,13 @@ impl Gateway {
         }
         // The whole was read first, so work that goes on meanwhile can't pass for an erased database's.
         let mut totals = self.sums(Payers::Databases { team, after: None }, span).await?;
-        let usage = totals.values().fold(whole.usage, |rest, it| rest.with(it.usage, u64::saturating_sub));
-        totals.extend(
-            (usage != row::Usage::default()).then(|| (ERASED.into(), hours::Hour { usage, stored_bytes: 0 })),
-        );
+        let erased = totals.values().fold(whole, |rest, it| hours::Hour {
+            usage: rest.usage.with(it.usage, u64::saturating_sub),
+            stored_bytes: rest.stored_bytes.saturating_sub(it.stored_bytes),
+        });
+        totals.extend((erased != hours::Hour::default()).then(|| (ERASED.into(), erased)));
+        round_together(totals.values_mut().map(|it| &mut it.usage.active_us));
+        round_together(totals.values_mut().map(|it| &mut it.usage.cpu_us));
         Ok(totals)
     }
 }

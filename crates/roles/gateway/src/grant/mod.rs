@@ -345,6 +345,11 @@ impl Grant {
             .ok_or_else(|| Failure::forbidden("the database would be outside the token's group or prefix"))
     }
 
+    pub fn require_whole_team(&self) -> Result<()> {
+        let why = "this call needs a token for all of the team's databases";
+        if *self.reach() == Reach::All { Ok(()) } else { Err(Failure::forbidden(why)) }
+    }
+
     pub fn require_admin(&self) -> Result<()> {
         if *self == Self::Admin { Ok(()) } else { Err(Failure::forbidden("this call needs the admin token")) }
     }

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use self::command::NewSettings;
 pub use self::command::{Command, Point};
+use super::client::Refused;
 use super::print::Report;
 use super::token::token;
 use super::{Client, files, losses};
@@ -31,8 +32,13 @@ fn with_source(settings: &NewSettings, from: Value) -> Value {
 }
 
 pub async fn run(command: Command, client: &Client) -> Result<Report> {
+    let has_source = matches!(command, Command::Branch { .. } | Command::Copy { .. });
     let client = &match command.subject() {
-        Some(name) => client.bound_to(name).await?,
+        Some(name) => match client.bound_to(name).await {
+            // A token for previews may branch a database that it can't see.
+            Err(error) if has_source && Refused::is_not_found(&error) => client.clone(),
+            bound => bound?,
+        },
         None => client.clone(),
     };
     let create = async |name: &str, mut body: Value| {

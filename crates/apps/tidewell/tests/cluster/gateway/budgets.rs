@@ -9,7 +9,7 @@ use super::{refused, second_gateway, with_new_token};
 use crate::abandoned::count;
 use crate::{start, succeeds};
 
-async fn team_with_shop(cluster: &Cluster, quota: Value) -> (Api, Database) {
+pub(super) async fn team_with_shop(cluster: &Cluster, quota: Value) -> (Api, Database) {
     let team = with_new_token(&cluster.api(), "teams", json!({"name": "red", "quota": quota})).await;
     let shop = team.create("shop").await;
     shop.run("CREATE TABLE t (n)").await;

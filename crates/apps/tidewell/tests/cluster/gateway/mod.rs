@@ -2,9 +2,11 @@
 
 mod access;
 mod activity;
+mod blocks;
 mod budgets;
 mod clocks;
 mod connections;
+mod console_changes;
 mod crashes;
 mod fail_over;
 mod history;
@@ -98,8 +100,12 @@ async fn a_socket_keeps_the_protocols_rules() {
     succeeds(&mut script("socket.js", include_str!("socket.js"), &cluster).await).await;
 }
 
-/// Needs Chromium, which only a system's package manager can install. CI does, and sets `CI`.
 async fn in_a_browser(name: &str, source: &str) {
+    in_a_browser_with(name, source, &[]).await;
+}
+
+/// Needs Chromium, which only a system's package manager can install. CI does, and sets `CI`.
+async fn in_a_browser_with(name: &str, source: &str, variables: &[(&str, &str)]) {
     let path = std::env::var_os("PATH").unwrap();
     let candidates = std::env::split_paths(&path)
         .flat_map(|dir| ["chromium", "chromium-browser", "google-chrome"].map(|name| dir.join(name)));
@@ -108,7 +114,8 @@ async fn in_a_browser(name: &str, source: &str) {
         return eprintln!("the console is not tested, since Chromium is not installed");
     };
     let cluster = start(&[]).await;
-    succeeds(script(name, source, &cluster).await.env("CHROMIUM", chromium)).await;
+    succeeds(script(name, source, &cluster).await.env("CHROMIUM", chromium).envs(variables.iter().copied()))
+        .await;
 }
 
 #[tokio::test]

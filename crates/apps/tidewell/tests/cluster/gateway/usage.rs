@@ -138,6 +138,33 @@ async fn one_call_gives_the_totals_of_each_team_or_database() {
     );
 }
 
+#[tokio::test]
+async fn the_lines_of_an_invoice_add_up_to_its_total() {
+    let cluster = start(&[]).await;
+    let red = with_new_token(&cluster.api(), "teams", json!({"name": "red"})).await;
+    red.create("template").await.run("CREATE TABLE t AS SELECT randomblob(1000000)").await;
+    red.evict("template").await;
+    for name in ["a", "b", "c", "d", "e"] {
+        red.post("databases", json!({"name": name, "from": {"database": "template"}})).await;
+        red.database(name).run("SELECT 1").await;
+        red.suspend(name).await;
+    }
+    red.erase("template").await;
+    let sums = async |by| {
+        let lines = red.get(&format!("usage?by={by}")).await["totals"].take();
+        let sum =
+            |figure| lines.as_array().unwrap().iter().map(|it| it[figure].as_u64().unwrap()).sum::<u64>();
+        tidewell_gateway::USAGE_FIGURES.map(sum)
+    };
+    let (total, lines) = loop {
+        let (total, lines) = (sums("team").await, sums("database").await);
+        if total == sums("team").await {
+            break (total, lines);
+        }
+    };
+    assert_eq!(lines, total);
+}
+
 async fn billed_commits(team: &Api) -> u64 {
     let hours = team.get("usage").await["hours"].take();
     hours.as_array().unwrap().iter().map(|hour| hour["commits"].as_u64().unwrap()).sum()

@@ -73,7 +73,7 @@ async fn a_scoped_token_makes_no_call_beyond_its_scope() {
     );
     let (whole, heir) = (named(&red, "all", "manage").await, json!({"name": "heir", "access": "manage"}));
     assert_eq!(whole.call("POST", "tokens", heir).await.unwrap_err().status, 403);
-    let calls = red.get("audit").await["calls"].take();
+    let calls = red.get("audit?limit=1000").await["calls"].take();
     let creation = calls.as_array().unwrap().iter().find(|call| call["body"] == r#"{"name":"pr-1"}"#);
     assert_eq!(creation.unwrap()["token"], "ci");
 }

@@ -60,7 +60,7 @@ pub fn router(gateway: Arc<Gateway>, own: Router) -> Router {
         .nest("/v1/organizations/{team}", in_organization)
         .route("/v1/organizations", get(organizations))
         .route("/v2/organizations", get(organizations))
-        .route("/v1/locations", get(async |_: Call| Json(json!({"locations": {LOCATION: "This cluster"}}))))
+        .route("/v1/locations", get(locations))
         .route("/v1/auth/validate", get(tokens::validate))
         .route("/v1/auth/api-tokens", get(tokens::list_named))
         .route("/v1/auth/api-tokens/validate", get(tokens::validate))
@@ -152,19 +152,25 @@ fn items(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().into_iter().flatten()
 }
 
-fn describe_team(name: &Value) -> Value {
-    json!({"name": name, "slug": name, "type": "team", "overages": false, "blocked_reads": false, "blocked_writes": false})
+fn describe_team(account: &Value) -> Value {
+    let mut left = account["monthly_left"].as_object().into_iter().flat_map(|limits| limits.values());
+    let (name, blocked) = (&account["name"], account["blocked"] == true || left.any(|left| left == 0));
+    json!({"name": name, "slug": name, "type": "team", "overages": false, "blocked_reads": blocked, "blocked_writes": blocked})
+}
+
+async fn locations(call: Call) -> Answer {
+    tokens::validate(call).await.map(|_| Json(json!({"locations": {LOCATION: "This cluster"}})))
 }
 
 async fn organization(call: Call) -> Answer {
     let team = call.own(Method::GET, &format!("teams/{}", call.team), &[], Value::Null).await?;
-    Ok(Json(json!({"organization": describe_team(&team["name"])})))
+    Ok(Json(json!({"organization": describe_team(&team)})))
 }
 
 /// The admin belongs to none.
 async fn organizations(call: Call) -> Answer {
     let account = call.own(Method::GET, "account", &[], Value::Null).await?;
     Ok(Json(
-        json!({"organizations": Vec::from_iter(Some(&account["name"]).filter(|name| !name.is_null()).map(describe_team))}),
+        json!({"organizations": Vec::from_iter(Some(&account).filter(|it| !it["name"].is_null()).map(describe_team))}),
     ))
 }

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use tidewell_core::{Position, Timestamp};
-use tidewell_hrana::code;
 use tidewell_wire::budget::Halt;
-use tidewell_wire::catalog::Refusal;
 use tidewell_wire::keyring::Reach;
 use tidewell_wire::row::Row;
 
 use super::{PAGE_BYTES, Puller, Tip};
+use crate::api::reading::Reading;
 use crate::auth::Grant;
 use crate::failure::{Failure, Result};
 use crate::gateway::Gateway;
@@ -32,15 +31,7 @@ impl Gateway {
     ) -> Result<()> {
         grant.check(&row.name, &row.into())?;
         self.authority.check(grant).await?;
-        if let Some(halt) = halt.await? {
-            Err(Refusal::Halted(halt).into())
-        } else if row.settings.limits.block_reads {
-            Err(Failure::conflict(code::BLOCKED, "the database has block_reads set"))
-        } else if row.extras.awaits_upload {
-            Err(Failure::conflict("CONFLICT", "the database awaits its file, at POST /v1/upload"))
-        } else {
-            Ok(())
-        }
+        Reading::Live.require(grant, row, halt.await?)
     }
 }
 
