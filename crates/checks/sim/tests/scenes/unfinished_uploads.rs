@@ -11,11 +11,15 @@ fn a_large_transaction_that_is_abandoned_before_the_first_head_leaves_nothing() 
     play_without_detours(&[], async |scene| {
         let (lab, api) = (&scene.lab, api(&scene.lab, 0));
         let database = api.create("db").await;
-        lab.store_faults(json!({"put_error_rate": 1.0, "put_error_keys": "manifest"})).await;
+        // The compute can't list what it has uploaded, and so leaves that to the sweep.
+        let faults = json!({"put_error_rate": 1.0, "put_error_keys": "manifest", "lacks": "ListObjectsV2"});
+        lab.store_faults(faults).await;
         database
             .script("CREATE TABLE t AS SELECT randomblob(12000000)")
             .await
             .expect_err("it has no manifest");
+        sleep_ms(1000).await;
+        lab.store_faults(json!({"lacks": null})).await;
         assert!(!keys(lab, "db").await.is_empty());
         api.suspend("db").await;
         sleep_ms(120_000).await;
