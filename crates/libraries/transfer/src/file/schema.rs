@@ -12,7 +12,7 @@ use tidewell_sqlite_file::fields;
 use super::index::{Rules, rules};
 use super::{Header, damaged};
 use crate::Error;
-use crate::job::{abandonment, confine};
+use crate::job::{abandonment, confine, share_of_sql};
 
 /// A compute must load the schema within a statement's time limit. Parsing can take the square of the text's length.
 const LOAD_TIME_MAX: Duration = Duration::from_secs(60);
@@ -135,7 +135,8 @@ pub fn with_schema<T>(
 /// A definition that SQLite refuses may be sound in the program that wrote it. Rows that contradict each other are not.
 fn refusal(rows: &[SchemaRow], error: &rusqlite::Error) -> Error {
     if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) {
-        let mib = LARGE_BYTES_MAX >> 20;
+        // A team may take only as much as it leaves free.
+        let mib = LARGE_BYTES_MAX.min(share_of_sql().1 / 2) >> 20;
         return Error::Invalid(format!("the database's schema takes over {mib} MiB of memory to load"));
     }
     if error.sqlite_error_code() == Some(ErrorCode::OperationInterrupted) {

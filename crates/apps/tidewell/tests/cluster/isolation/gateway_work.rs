@@ -140,21 +140,20 @@ async fn a_row_that_can_never_fit_is_refused_and_the_rest_keep_within_the_budget
 }
 
 #[tokio::test]
-async fn a_new_follower_costs_the_catalog_the_same_however_many_wait() {
+async fn a_new_follower_costs_the_same_however_many_wait() {
     let cluster = start(&[]).await;
     let red = team(&cluster, "red").await;
     followed(&red, "shop", "CREATE TABLE t (x)").await;
     red.suspend("shop").await;
-    let (cursor, leader) =
-        (get(&red, "/db/shop/changes").await.unwrap()["cursor"].take(), cluster.catalog_leader().await);
+    let cursor = get(&red, "/db/shop/changes").await.unwrap()["cursor"].take();
     let path =
         |wait_ms: u32| format!("/db/shop/changes?wait_ms={wait_ms}&cursor={}", cursor.as_str().unwrap());
     let ticks_for_calls = async || {
-        let before = cpu_ticks(&cluster, &leader);
+        let before = cpu_ticks(&cluster, "gateway-1");
         for _ in 0..200 {
             get(&red, &path(20)).await.unwrap();
         }
-        cpu_ticks(&cluster, &leader) - before
+        cpu_ticks(&cluster, "gateway-1") - before
     };
     let alone = ticks_for_calls().await;
     let mut waiting = Vec::new();
