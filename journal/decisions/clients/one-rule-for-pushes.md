@@ -30,6 +30,7 @@ An independent study argued this, and ran a model of it in a proxy. It rejected 
 - **A key that comes back** is refused anywhere later in the push, and not only at once. Otherwise an upsert's stale reference can't be told from one to the new row. But it is allowed once the copy has made all of the action's writes itself, so a copy with its keys on can use an `INTEGER PRIMARY KEY` again.
 - **Stale values outlast the push,** in the receipt, until the next pull. Without that, a second Save after a push was refused beside `WHEN new.updated_at = old.updated_at`, or beside a version counter.
 - **A kept parent's children** stay guarded for the whole push, and not for one change.
+- **A trigger that skips inserts is always muted.** The model's generator found one wrong push in 2,000 new programs. A pull had replayed an upsert, the copy's own `RAISE(IGNORE)` had skipped the insert, and the push was a plain deletion. Refusing every deletion in such a table would have stopped far more. A copy that has the real trigger already keeps it until that page of the schema changes.
 
 ## What it costs
 

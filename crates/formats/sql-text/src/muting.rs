@@ -16,6 +16,7 @@ pub struct Trigger {
     /// Empty if it has no `WHEN`.
     condition: Range<usize>,
     statements: Vec<(Range<usize>, Role)>,
+    is_of_inserts: bool,
 }
 
 #[derive(PartialEq)]
@@ -56,6 +57,7 @@ impl Trigger {
             Some((span(part)?, role)).filter(|_| !part[0].is("END"))
         };
         Some(Self {
+            is_of_inserts: all[..on].iter().any(|it| it.is("INSERT")),
             condition: span(&all[when..begin]).unwrap_or_default(),
             statements: all[begin + 1..].split(|it| it.is(";")).filter_map(statement).collect(),
         })
@@ -65,8 +67,13 @@ impl Trigger {
         self.statements.iter().any(|it| it.1 == Role::Writes)
     }
 
-    /// Leaves only what raises errors, in the text that was parsed. It is due for every trigger of a table where one
-    /// [writes](Self::writes), since a change that a copy skips would fire nothing on the server.
+    /// Whether every trigger of its table must be muted. A change that a copy skipped would fire no write on the server.
+    /// And a pull replays an upsert as a deletion and an insert, so skipping that insert would delete the row.
+    pub fn needs_muting(&self) -> bool {
+        self.writes() || self.is_of_inserts && self.statements.iter().any(|it| it.1 == Role::Skips)
+    }
+
+    /// Leaves only what raises errors, in the text that was parsed.
     pub fn mute(&self, sql: &mut [u8]) {
         for (statement, _) in self.statements.iter().filter(|it| it.1 != Role::Checks) {
             overwrite(&mut sql[statement.clone()], IDLE_STATEMENT.as_bytes());

@@ -46,10 +46,8 @@ pub struct Kinds {
     pub may_skip: bool,
     /// A deletion's has.
     pub may_keep_a_row: bool,
-    may_skip_an_insert: bool,
-    /// One writes, or reads a table, before an insert.
-    works_before_an_insert: bool,
-    writes: bool,
+    /// One runs before an insert, and the copy hasn't run it just as the server would: it writes, reads a table or skips.
+    pub needs_tried_values: bool,
     /// One says `OR IGNORE` or `REPLACE`.
     resolves_conflicts: bool,
 }
@@ -73,15 +71,8 @@ impl Kinds {
         self.can_tell_a_replace |= is_before || event.is("DELETE");
         self.may_skip |= skips;
         self.may_keep_a_row |= skips && event.is("DELETE");
-        self.may_skip_an_insert |= skips && is_before && event.is("INSERT");
-        self.works_before_an_insert |= (writes || reads) && is_before && event.is("INSERT");
-        self.writes |= writes;
+        self.needs_tried_values |= (writes || reads || skips) && is_before && event.is("INSERT");
         self.resolves_conflicts |= has("OR", "IGNORE") || has("OR", "REPLACE") || has("REPLACE", "INTO");
-    }
-
-    /// Whether a `BEFORE INSERT` trigger is one that the copy hasn't run just as the server would.
-    pub fn needs_tried_values(&self) -> bool {
-        self.works_before_an_insert || self.may_skip_an_insert && self.writes
     }
 }
 

@@ -31,7 +31,7 @@ impl Upsert<'_> {
     ) -> Result<StmtResult, Error> {
         let Self { change, row, ref differing, .. } = self;
         let (table, kinds) = (&change.table, triggers.on(&change.table));
-        if kinds.needs_tried_values() || kinds.may_keep_a_row {
+        if kinds.needs_tried_values || kinds.may_keep_a_row {
             return Err(refusal(format_args!(
                 "it inserts a key that {table} has, as an upsert does, and a trigger there needs the values that were \
                  tried, or may have kept a deleted row. {START_AFRESH}. Save such a row by UPDATE"

@@ -72,10 +72,10 @@ impl Muting {
             let (start, sql) = it.sql()?;
             Some((it, it.row.table.to_ascii_lowercase(), start, Trigger::parse(&sql)?))
         }));
-        let written = BTreeSet::from_iter(triggers.iter().filter(|it| it.3.writes()).map(|it| &it.1));
+        let muted = BTreeSet::from_iter(triggers.iter().filter(|it| it.3.needs_muting()).map(|it| &it.1));
         let (mut muting, mut unhidden) =
-            (Self { has_writing_triggers: !written.is_empty(), ..Self::default() }, None);
-        for (definition, _, start, trigger) in triggers.iter().filter(|it| written.contains(&it.1)) {
+            (Self { has_writing_triggers: triggers.iter().any(|it| it.3.writes()), ..Self::default() }, None);
+        for (definition, _, start, trigger) in triggers.iter().filter(|it| muted.contains(&it.1)) {
             let mut record = definition.record.clone();
             trigger.mute(&mut record[*start..]);
             muting.rewrite(definition, &record);

@@ -309,7 +309,7 @@ async fn an_upsert_that_changes_nothing_fires_no_trigger_of_its_key() {
 async fn an_upsert_fires_an_inserts_trigger_only_in_the_copy() {
     for (body, is_stored) in [
         ("SELECT RAISE(ABORT, 'a new sale has no time')", true),
-        ("SELECT RAISE(IGNORE)", true),
+        ("SELECT RAISE(IGNORE)", false),
         ("SELECT RAISE(ABORT, 'no') FROM log", false),
         ("UPDATE log SET n = 1", false),
     ] {

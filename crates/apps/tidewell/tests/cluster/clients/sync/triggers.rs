@@ -47,6 +47,24 @@ async fn and_those_of_two_copies_beside_guards_changes_of_keys_and_migrations() 
     assert!(stored >= 10, "only {stored} programs were stored");
 }
 
+/// The pull would delete the row, skip its insert, and leave a plain deletion to push.
+#[tokio::test]
+async fn a_trigger_that_skips_inserts_deletes_no_row_whose_upsert_a_pull_replays() {
+    let (_cluster, api, shop) = open_shop().await;
+    shop.run("INSERT INTO notes VALUES (1, 'old')").await;
+    shop.run(
+        "CREATE TRIGGER t BEFORE INSERT ON notes WHEN new.text = 'saved' BEGIN SELECT RAISE(IGNORE); END",
+    )
+    .await;
+    for (n, mut replica) in (1..).zip(Replica::of_kinds(&api, "shop", &["turso"]).await) {
+        replica.does(&["INSERT INTO notes VALUES (1, 'new') ON CONFLICT DO UPDATE SET text = 'saved'"]).await;
+        shop.run(&format!("PRAGMA user_version = {n}")).await;
+        replica.does(&["pull"]).await;
+        replica.fails("push", "by UPDATE").await;
+        assert_eq!(shop.value(COUNT).await, 1);
+    }
+}
+
 #[tokio::test]
 async fn a_copy_keeps_only_what_raises_errors_and_an_embedded_replica_keeps_all() {
     let (_cluster, api, shop) = open_shop().await;
