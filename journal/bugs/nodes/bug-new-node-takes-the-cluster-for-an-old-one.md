@@ -8,7 +8,7 @@ Independent testers found it twice. A new gateway gave a copy its real triggers,
 
 - A compute, a page server or a log node finishes no handshake until then, but with a member. So a caller's message fails unsent. Log nodes also answer each other, since they compare rosters before their first heartbeat.
 - A gateway asks the catalog before its first request, and fails as that call does. The calls on nodes are exempt, because a catalog that stands still may need them.
-- A node whose folder already refuses older releases uses the new version even if it can't record that.
+- A node whose folder is new, or already refuses older releases, uses the version even if it can't record that. The first try kept a new folder waiting for room, and failed the scene in which a wiped log node starts on a full disk.
 
 Building each role only after the version is known would have made this a matter of types. It was rejected on paper: a rebuild asks new page servers and log nodes for their rows before it answers any heartbeat.
 

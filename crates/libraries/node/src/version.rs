@@ -56,8 +56,8 @@ pub async fn remember(node: Arc<Node>, mut heard: watch::Receiver<Option<Cluster
         if recorded != Some(cluster) && node.record(FILE, &cluster).await {
             recorded = Some(cluster);
         }
-        // On a full disk it is enough that the folder already refuses older releases.
-        if recorded.is_some_and(|it| it.required == cluster.required) {
+        // On a full disk it is enough that the folder is new, or already refuses older releases.
+        if recorded.is_none_or(|it| it.required == cluster.required) {
             node.use_version(cluster);
         }
     }

@@ -136,9 +136,8 @@ async fn a_new_node_serves_nothing_until_it_knows_the_version() {
     std::fs::create_dir(&file).unwrap();
     members.iter().for_each(|member| cluster.resume(member));
     eventually("the gateway serves", async || health().await.unwrap() == 200).await;
-    let failures = || cluster.log("compute-9").matches("can't record the cluster's version").count();
-    eventually("it has sent several heartbeats", async || failures() >= 8).await;
-    assert!(!api.healthy(Some("compute-9")).await);
+    eventually("the compute serves", async || api.healthy(Some("compute-9")).await).await;
+    assert_eq!(node(&api, "compute-9").await["required_version"], OLD);
     std::fs::remove_dir(&file).unwrap();
-    eventually("it serves", async || api.healthy(Some("compute-9")).await).await;
+    eventually("it has recorded the version", async || file.is_file()).await;
 }
