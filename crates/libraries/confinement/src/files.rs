@@ -57,7 +57,12 @@ pub fn limit_files(needs: &Needs) -> anyhow::Result<bool> {
     let reads = named.flat_map(places_of).chain(SYSTEM.map(PathBuf::from)).chain(mapped.clone());
     let is_loader =
         |path: &PathBuf| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"ld-"));
-    let programs = mapped.into_iter().filter(is_loader).chain(["/proc/self/exe".into()]);
+    // An upgrade of the C library replaces the loader. That runs any program that can be read, so its folder opens nothing more.
+    let with_folder = |loader: PathBuf| {
+        let folder = loader.parent().filter(|folder| folder.parent().is_some()).map(Path::to_owned);
+        folder.unwrap_or(loader)
+    };
+    let programs = mapped.into_iter().filter(is_loader).map(with_folder).chain(["/proc/self/exe".into()]);
     let entries = fs::read_dir(&needs.own_folder)?.flatten().map(|entry| entry.path());
     let own = entries.filter(|path| path.is_symlink()).chain([needs.own_folder.clone()]);
 

@@ -111,3 +111,35 @@ fn it_starts_threads_and_no_processes() {
     };
     thread::scope(|scope| scope.spawn(confined).join().unwrap());
 }
+
+/// It runs itself again through a copy of the system's loader, which it may replace.
+#[test]
+fn it_runs_a_loader_that_an_upgrade_has_replaced() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let loader = maps.split_whitespace().find(|word| word.contains("/ld-")).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    if std::env::var_os("HAS_OWN_LOADER").is_none() {
+        let copy = folder.path().join("ld-copy.so");
+        assert!(Command::new("cp").arg(loader).arg(&copy).status().unwrap().success());
+        let arguments = ["--exact", "it_runs_a_loader_that_an_upgrade_has_replaced"];
+        let mut again = Command::new(copy);
+        again.arg(std::env::current_exe().unwrap()).args(arguments).env("HAS_OWN_LOADER", "1");
+        return assert!(again.status().unwrap().success());
+    }
+    assert!(loader.ends_with("/ld-copy.so"));
+    let (needs, turn) = (Needs { own_folder: folder.path().into(), ..Needs::default() }, Barrier::new(2));
+    thread::scope(|scope| {
+        let confined = scope.spawn(|| {
+            let is_limited = limit_files(&needs).is_ok_and(|it| it);
+            turn.wait();
+            turn.wait();
+            assert!(is_limited && Command::new(loader).arg("--version").output().unwrap().status.success());
+        });
+        turn.wait();
+        let draft = format!("{loader}.new");
+        let replaced = fs::copy(loader, &draft).and_then(|_| fs::rename(&draft, loader));
+        turn.wait();
+        replaced.unwrap();
+        confined.join().unwrap();
+    });
+}
