@@ -31,6 +31,14 @@ fn aligned(bytes: usize) -> (Vec<u8>, usize) {
     (memory, start)
 }
 
+fn for_writing(options: &mut OpenOptions) -> &OpenOptions {
+    options.write(true).mode(0o600).custom_flags((OFlag::O_DIRECT | OFlag::O_DSYNC).bits())
+}
+
+fn allocate(file: &File, bytes: u64) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::empty(), 0, bytes as i64)?)
+}
+
 #[derive(Clone)]
 pub struct Folder(PathBuf);
 
@@ -86,6 +94,24 @@ impl Folder {
             }
         }
         Ok(Bytes::from(memory).slice(start + lead..start + done.clamp(lead, wanted)))
+    }
+
+    /// Fails if the file system can never hold the log. A disk that is only full or failing passes, since that may end.
+    pub fn require_fit(&self) -> anyhow::Result<()> {
+        let path = self.0.join("trial");
+        let opened = for_writing(OpenOptions::new().create(true)).open(&path);
+        let made = opened.and_then(|file| allocate(&file, BLOCK_BYTES as u64));
+        _ = fs::remove_file(path);
+        match made {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::InvalidInput) =>
+            {
+                anyhow::bail!(
+                    "a log node needs a file system with direct I/O and `fallocate`, such as ext4 or XFS, and that of {self} says: {error}"
+                )
+            }
+            _ => Ok(()),
+        }
     }
 
     /// What the file system could still give this process.
@@ -156,16 +182,9 @@ impl Disk {
         if let Some(old) = reuse {
             fs::rename(self.folder.path(old), &path)?;
         }
-        let flags = OFlag::O_DIRECT | OFlag::O_DSYNC;
-        let mut options = OpenOptions::new();
-        let file = options
-            .write(true)
-            .create_new(reuse.is_none())
-            .mode(0o600)
-            .custom_flags(flags.bits())
-            .open(path)?;
+        let file = for_writing(OpenOptions::new().create_new(reuse.is_none())).open(path)?;
         if reuse.is_none() {
-            fallocate(&file, FallocateFlags::empty(), 0, bytes as i64)?;
+            allocate(&file, bytes)?;
         }
         self.directory.sync_all()?;
         Ok(Open { id, file, bytes, initialized: reuse.map_or(0, |_| bytes), tail: Vec::new() })
@@ -247,5 +266,27 @@ mod tests {
             assert!(scan(&whole, file.salt).unwrap().frames == written);
             reuse = Some(file);
         }
+    }
+
+    #[test]
+    fn a_file_system_without_fallocate_is_refused_and_a_full_one_is_not() {
+        use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
+        let directory = tempfile::tempdir().unwrap();
+        let tried_with = |errno: i32| {
+            let (rules, answer) =
+                ([(nix::libc::SYS_fallocate, Vec::new())], SeccompAction::Errno(errno as u32));
+            let architecture = std::env::consts::ARCH.try_into().unwrap();
+            let filter =
+                SeccompFilter::new(rules.into(), SeccompAction::Allow, answer, architecture).unwrap();
+            let folder = Folder::new(directory.path());
+            let filtered = std::thread::spawn(move || {
+                seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+                folder.require_fit()
+            });
+            filtered.join().unwrap()
+        };
+        assert!(tried_with(nix::libc::EOPNOTSUPP).unwrap_err().to_string().contains("`fallocate`"));
+        tried_with(nix::libc::ENOSPC).unwrap();
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
 }

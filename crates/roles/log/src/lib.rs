@@ -51,6 +51,7 @@ pub struct Options {
 pub async fn run(args: NodeArgs, options: Options) -> anyhow::Result<()> {
     let node = Node::start(args, Role::Log).await?;
     let folder = Folder::new(&node.args.data_dir);
+    folder.require_fit()?;
     let config = Config::for_disk_limit(options.log_disk_limit_mb << 20);
     let notes =
         Notes::open(&node.args.data_dir, options.log_disk_limit_mb << 20).context("can't read the notes")?;
