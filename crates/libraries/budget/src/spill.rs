@@ -5,18 +5,22 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use tidewell_core::fingerprint;
+use tidewell_direct_io::ScratchFile;
 
 use crate::budget::Budget;
 
 const BLOCK_BYTES: usize = 4096;
+/// Each call to the disk is a hand-off between threads, so this many blocks share one.
+const BLOCKS_GATHERED: usize = 32;
 
 pub struct SpillFile {
-    file: std::fs::File,
-    /// By block number. Blocks are written whole, and one that isn't here is zeros.
+    file: ScratchFile,
+    /// The latest blocks, by number. They stay until the disk has taken them, so a full one loses nothing.
+    gathered: BTreeMap<u32, Box<[u8]>>,
+    /// By block number. Blocks are written whole, and one that is in neither map is zeros.
     checksums: BTreeMap<u32, u32>,
     budget: Arc<Budget>,
     counted_bytes: u64,
@@ -45,8 +49,11 @@ fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u32, usize, Range
 
 impl SpillFile {
     pub fn new(budget: &Arc<Budget>) -> io::Result<Self> {
+        let file = ScratchFile::new(&budget.config.spill_dir, budget.config.make_file);
+        file.make()?;
         Ok(Self {
-            file: (budget.config.make_file)(&budget.config.spill_dir)?,
+            file,
+            gathered: BTreeMap::new(),
             checksums: BTreeMap::new(),
             budget: budget.clone(),
             counted_bytes: 0,
@@ -55,11 +62,15 @@ impl SpillFile {
 
     fn read_blocks(&self, first: u32, into: &mut [u8]) -> io::Result<()> {
         for (block, bytes) in (first..).zip(into.chunks_mut(BLOCK_BYTES)) {
+            if let Some(gathered) = self.gathered.get(&block) {
+                bytes.copy_from_slice(gathered);
+                continue;
+            }
             let Some(&expected) = self.checksums.get(&block) else {
                 bytes.fill(0);
                 continue;
             };
-            self.file.read_exact_at(bytes, u64::from(block) * BLOCK_BYTES as u64)?;
+            self.file.read(u64::from(block) * BLOCK_BYTES as u64, bytes)?;
             if fingerprint(bytes) != expected {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the disk gave back other bytes"));
             }
@@ -68,8 +79,23 @@ impl SpillFile {
     }
 
     fn write_blocks(&mut self, first: u32, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, u64::from(first) * BLOCK_BYTES as u64)?;
-        self.checksums.extend((first..).zip(bytes.chunks(BLOCK_BYTES).map(fingerprint)));
+        for (block, bytes) in (first..).zip(bytes.chunks(BLOCK_BYTES)) {
+            if self.gathered.len() == BLOCKS_GATHERED {
+                self.flush()?;
+            }
+            self.gathered.insert(block, bytes.into());
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let blocks = Vec::from_iter(self.gathered.iter().map(|(block, bytes)| (*block, &bytes[..])));
+        let runs = blocks.chunk_by(|one, next| one.0 + 1 == next.0).map(|run| {
+            (u64::from(run[0].0) * BLOCK_BYTES as u64, Vec::from_iter(run.iter().map(|it| it.1)).concat())
+        });
+        self.file.write_each(runs.collect())?;
+        let written = std::mem::take(&mut self.gathered);
+        self.checksums.extend(written.iter().map(|(block, bytes)| (*block, fingerprint(bytes))));
         Ok(())
     }
 
@@ -114,6 +140,7 @@ impl SpillFile {
     pub fn truncate(&mut self, length: u64) -> io::Result<()> {
         let blocks = length.div_ceil(BLOCK_BYTES as u64);
         self.checksums.split_off(&(blocks as u32));
+        self.gathered.split_off(&(blocks as u32));
         self.file.set_len(blocks * BLOCK_BYTES as u64)
     }
 }
@@ -137,8 +164,32 @@ mod tests {
         let budget = Arc::new(Budget::new(Config::new(std::env::temp_dir()).into()));
         let mut spill = SpillFile::new(&budget).unwrap();
         spill.write(0, &new, 0).unwrap();
+        spill.flush().unwrap();
         spill.read(0, &mut [0]).unwrap();
-        spill.file.write_all_at(&old, 0).unwrap();
+        spill.file.write(0, &old).unwrap();
         assert!(spill.read(0, &mut [0]).is_err_and(|error| is_damage(&error)));
+    }
+
+    #[test]
+    fn a_disk_that_stalls_fails_the_work_that_needs_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let make_file = |_: &std::path::Path| loop {
+            std::thread::park();
+        };
+        let budget = Arc::new(Budget::new(Config { make_file, ..Config::new(folder.path()) }.into()));
+        assert!(SpillFile::new(&budget).is_err_and(|error| error.kind() == io::ErrorKind::TimedOut));
+    }
+
+    #[test]
+    fn what_was_taken_stays_readable_when_the_disk_refuses_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let make_file = |folder: &std::path::Path| std::fs::File::open(folder);
+        let budget = Arc::new(Budget::new(Config { make_file, ..Config::new(folder.path()) }.into()));
+        let (mut spill, taken) = (SpillFile::new(&budget).unwrap(), vec![7; BLOCKS_GATHERED * BLOCK_BYTES]);
+        spill.write(0, &taken, 0).unwrap();
+        assert!(spill.write(taken.len() as u64, &[1], 0).is_err());
+        let mut read = vec![0; taken.len()];
+        spill.read(0, &mut read).unwrap();
+        assert!(read == taken);
     }
 }

@@ -4,22 +4,18 @@
 //! each piece: | bytes | CRC-32C of them, xor the low bits of their offset: u32 |
 //! ```
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewell_core::checksum;
+use tidewell_direct_io::ScratchFile;
 
 const CHECK_BYTES: usize = 4;
 
-/// Appending and reading block, and several threads may do so at once. Making and dropping it don't touch the disk on
-/// the caller's thread, which may be one that a stalled disk must not hold up.
+/// Appending and reading block, and several threads may do so at once.
 pub(crate) struct Scratch {
-    folder: PathBuf,
-    file: OnceLock<File>,
+    file: ScratchFile,
     end: AtomicU64,
 }
 
@@ -29,15 +25,10 @@ fn check(piece: &[u8], offset: u64) -> [u8; CHECK_BYTES] {
 
 impl Scratch {
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        Self { folder: folder.into(), file: OnceLock::new(), end: AtomicU64::new(0) }
-    }
-
-    fn file(&self) -> io::Result<&File> {
-        if let Some(file) = self.file.get() {
-            return Ok(file);
+        Self {
+            file: ScratchFile::new(folder, |folder| tempfile::tempfile_in(folder)),
+            end: AtomicU64::new(0),
         }
-        let file = tempfile::tempfile_in(&self.folder)?;
-        Ok(self.file.get_or_init(|| file))
     }
 
     /// Gives each piece's offset.
@@ -51,25 +42,17 @@ impl Scratch {
             offset
         };
         let offsets = pieces.iter().map(place).collect();
-        self.file()?.write_all_at(&bytes, start)?;
+        self.file.write(start, &bytes)?;
         Ok(offsets)
     }
 
     pub fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length + CHECK_BYTES];
-        self.file()?.read_exact_at(&mut bytes, offset)?;
+        self.file.read(offset, &mut bytes)?;
         if bytes[length..] != check(&bytes[..length], offset) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the disk gave back other bytes"));
         }
         bytes.truncate(length);
         Ok(bytes)
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        if let Some((file, runtime)) = self.file.take().zip(tokio::runtime::Handle::try_current().ok()) {
-            runtime.spawn_blocking(|| drop(file));
-        }
     }
 }
