@@ -1,16 +1,17 @@
 //! What teams and databases have used this month, and the [allowances](tidewell_wire::budget) that follow.
 //!
-//! After every op, each awake row under a budget or a block has the allowance that the table implies. Such rows are listed
-//! by team, and all are edited when the team's halt or share changes. A share halves or grows fourfold at the least, so that
-//! is rare. A tally names its month, and counts as zero in a later one, so a new month needs no op.
+//! Each awake row under a budget or a block has an allowance, which every edit of the row brings up to date. Such rows are listed
+//! by team, and are renewed when the team's halt or share changes. A share halves or grows fourfold at the least, so that is rare.
+//! One op renews only so many rows, and the leader proposes further ops for the rest.
+//! A tally names its month, and counts as zero in a later one, so a new month needs no op.
 
 use serde::{Deserialize, Serialize};
-use tidewell_core::{Format, Timestamp};
+use tidewell_core::{DatabaseId, Format, Timestamp};
 use tidewell_wire::budget::{Allowance, Figures, Halt, Month, Tab, Terms};
 use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::Row;
 
-use crate::table::load;
+use crate::table::{collect_from, load};
 use crate::verdict::Verdict;
 use crate::version::is_0_4;
 use crate::{Entry, Table, keys};
@@ -22,6 +23,30 @@ impl Format for StoredTab {
     const NAME: &'static str = "team's tab";
     const MAGIC: [u8; 4] = *b"TWtb";
     const VERSION: u16 = 1;
+}
+
+/// A pass over a team's rows that have allowances.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    pub next: DatabaseId,
+    /// The rows before that one are out of date again, so another pass follows.
+    pub repeats: bool,
+}
+
+impl Renewal {
+    pub const FIRST: Self = Self { next: DatabaseId(0), repeats: false };
+}
+
+impl Format for Renewal {
+    const NAME: &'static str = "renewal of allowances";
+    const MAGIC: [u8; 4] = *b"TWrn";
+    const VERSION: u16 = 1;
+}
+
+/// The next team that waits for an [`Op::RenewAllowances`](crate::Op::RenewAllowances).
+pub fn renewing_after(table: &impl Table, team: &str) -> Option<String> {
+    let name = |key: &[u8], _: &[u8]| String::from_utf8_lossy(&key[keys::RENEWALS.len()..]).into();
+    collect_from(table, keys::RENEWALS, &keys::after(keys::renewal(team)), 1, name).pop()
 }
 
 pub(crate) fn stored_tab(table: &impl Table, team: &str) -> Tab {

@@ -170,10 +170,12 @@ pub fn usage(table: &impl Table, now: Timestamp, request: &ReadUsage) -> RecentU
     RecentUsage { stored, hours: report(&records, recent) }
 }
 
+/// `owned` has the ascending ids of the team's databases, if those are asked for.
 pub fn sums(
     table: &impl Table,
     now: Timestamp,
     SumUsage { of, from, to }: SumUsage,
+    owned: &[DatabaseId],
 ) -> (Vec<Sum>, Option<Payers>) {
     let sum = |scope: Scope, name| {
         let (records, stored, hours) = span(table, now, &ReadUsage { scope: scope.clone(), from, to });
@@ -194,11 +196,10 @@ pub fn sums(
         }
         Payers::Databases { team, after } => {
             let ids: Vec<_> = match &team {
-                Some(team) => records::owned(table, team)
-                    .into_iter()
-                    .filter(|id| Some(*id) > after)
-                    .take(SUMS_PER_CALL)
-                    .collect(),
+                Some(_) => {
+                    let rest = &owned[owned.partition_point(|id| Some(*id) <= after)..];
+                    rest.iter().copied().take(SUMS_PER_CALL).collect()
+                }
                 None => {
                     let next = |id: &DatabaseId| database_after(table, *id);
                     std::iter::successors(next(&after.unwrap_or(DatabaseId(0))), next)

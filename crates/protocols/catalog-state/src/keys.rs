@@ -39,7 +39,8 @@
 //! | `T` team | the team. The one without a name holds the cluster's totals. A deleted one has the last epoch |
 //! | `yt` team | its [terms, and its usage this month](crate::budgets) |
 //! | `ya` team, database | nothing: the row has an allowance |
-//! | `yg` a gateway's run | the number of its last report of bytes sent |
+//! | `yr` team | how far the renewal of those allowances has come, while one is under way |
+//! | `yg` a gateway's run | the number of its last report of usage, and from version 10 on, its time |
 //! | `J` team | its keyring, unless that has only ever had the default group |
 //! | `J` team, `s` | the [secret](crate::secrets) that each of its keys rests on |
 //! | `J` 255 | the secrets that older keys may rest on |
@@ -88,6 +89,8 @@ pub const TEAMS: &[u8] = b"T";
 const REVOKED: u8 = b'K';
 pub const KEYRINGS: &[u8] = b"J";
 pub const FIRST_SECRETS: &[u8] = b"J\xff";
+pub const RENEWALS: &[u8] = b"yr";
+pub const LAST_REPORTS: &[u8] = b"yg";
 pub const COUNTS_SIZES: &[u8] = b"Q";
 pub const MOVING_USAGE: &[u8] = b"U";
 pub const MIGRATING: &[u8] = b"j\xff";
@@ -341,8 +344,12 @@ pub fn allowed(team: &str) -> Vec<u8> {
     [b"ya", team.as_bytes(), b"\0"].concat()
 }
 
+pub fn renewal(team: &str) -> Vec<u8> {
+    [RENEWALS, team.as_bytes()].concat()
+}
+
 pub fn last_report(run: u64) -> Vec<u8> {
-    [&b"yg"[..], &run.to_be_bytes()].concat()
+    [LAST_REPORTS, &run.to_be_bytes()].concat()
 }
 
 pub fn usage_of(scope: &Scope) -> Vec<u8> {

@@ -75,6 +75,7 @@ fn weigh(op: &Op) -> Weight {
         | Op::BlindEnds(_)
         | Op::Evicting(_)
         | Op::House(..)
+        | Op::RenewAllowances(_)
         | Op::UsageMoved(_)
         | Op::ForgetUsage(_)
         | Op::Archive(..)

@@ -112,6 +112,8 @@ pub enum Op {
     /// The backup has this [arrival](read::arrival) of a log node, which may now take work.
     Admit(NodeName, u64),
     House(DatabaseId, crate::Housing),
+    /// Brings the next few of a team's [allowances](crate::budgets) up to date.
+    RenewAllowances(String),
 }
 
 impl From<Command> for Op {

@@ -21,6 +21,11 @@ pub fn is_0_4(table: &impl Table) -> bool {
     version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_4)
 }
 
+/// Whether commands do what release 0.5.0 has them do.
+pub fn is_0_5(table: &impl Table) -> bool {
+    version(table).is_some_and(|it| it.in_use >= Version::RELEASE_0_5)
+}
+
 pub(crate) fn raise(table: &mut impl TableMut, to: ClusterVersion) {
     let raised = version(table).map_or(to, |present| present.merged(to));
     table.put(keys::VERSION, &raised.encode());

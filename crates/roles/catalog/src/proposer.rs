@@ -61,7 +61,7 @@ impl Lane {
 fn lane(op: &Op) -> Lane {
     let command = match op {
         Op::Command(command) => command.bare(),
-        Op::UsageMoved(_) | Op::House(..) => return Lane::Rest,
+        Op::UsageMoved(_) | Op::House(..) | Op::RenewAllowances(_) => return Lane::Rest,
         _ => return Lane::TakeOvers,
     };
     match command {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_catalog_state::backup::{hold, recovered_name};
 use tidewell_catalog_state::leader::{Probe, Want};
-use tidewell_catalog_state::{Op, budgets, hours, read};
+use tidewell_catalog_state::{Op, budgets, read};
 use tidewell_core::{DatabaseId, DiskId, NodeName, Timestamp};
 use tidewell_net::Router;
 use tidewell_wire::Call;
@@ -239,7 +239,7 @@ pub fn routes(router: Router, slot: &Slot) -> Router {
         .read(|table, list: ListTeams| read::teams(table, &list))
         .read(|table, ReadRebuild| hold::report(table).map(|report| (report, hold::hold(table))))
         .read(|table, ReadRecoveries| hold::recoveries(table))
-        .read(|table, request| hours::sums(table, Timestamp::now(), request))
+        .call(|leader, request| async move { leader.sum_usage(request).await })
         .read(|table, ReadTabs(teams)| {
             teams.iter().map(|team| budgets::tab(table, Timestamp::now(), team)).collect()
         })

@@ -24,7 +24,7 @@ use tidewell_wire::fleet::Role;
 use tidewell_wire::migrations::{Migration, ReadMigrations};
 use tidewell_wire::names::ListOwned;
 use tidewell_wire::row::Row;
-use tidewell_wire::team::{ListTeams, Team};
+use tidewell_wire::team::{ListTeams, Payers, Sum, SumUsage, Team};
 use tidewell_wire::trash::{ListTrash, Trashed};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -48,6 +48,8 @@ const HELD_MAX: Duration = Duration::from_secs(1);
 /// Reading so many rows costs about as much as a command.
 const ROWS_A_COMMAND: usize = 4;
 const ROWS_MAX: usize = PAGE_LENGTH_MAX as usize;
+/// Each also reads its hours.
+const ROWS_A_SUM: usize = 4;
 const ROWS_A_MIGRATION: usize = 100;
 
 pub struct Pace {
@@ -99,6 +101,7 @@ reads_of_many! {
     ReadAudit => Vec<AuditEntry>, |read| read.limit as usize, Vec::len;
     ReadRows => Vec<Option<Row>>, |read| read.0.len(), Vec::len;
     ListOwned => Vec<DatabaseId>, |_| ROWS_MAX, Vec::len;
+    SumUsage => (Vec<Sum>, Option<Payers>), |_| ROWS_MAX, |found| found.0.len() * ROWS_A_SUM;
     ReadMigrations => (u64, Vec<Migration>), |read| if read.name.is_some() { ROWS_A_MIGRATION } else { ROWS_MAX },
         |found| found.1.len() * ROWS_A_MIGRATION;
 }

@@ -8,12 +8,18 @@ use tidewell_wire::catalog::Refusal;
 use tidewell_wire::row::Usage;
 use tidewell_wire::team::Scope;
 
-use crate::budgets::{StoredTab, halt_of, in_month, is_capped, stored_tab};
+use crate::budgets::{Renewal, StoredTab, halt_of, in_month, is_capped, stored_tab};
 use crate::machine::Machine;
-use crate::table::collect;
+use crate::table::{collect_from, load};
 use crate::verdict::{Verdict, require};
-use crate::version::is_0_4;
+use crate::version::{is_0_4, is_0_5};
 use crate::{Entry, TableMut, hours, keys, ledger, read};
+
+/// A few milliseconds of work, which every other command waits behind.
+const RENEWED_BY_AN_OP: usize = 128;
+/// A gateway repeats a report only until it has an answer.
+const REPORTS_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1000;
+const RUNS_LOOKED_AT: usize = 32;
 
 impl<T: TableMut> Machine<'_, T> {
     /// Follows a row's change, once the team's totals have.
@@ -57,18 +63,43 @@ impl<T: TableMut> Machine<'_, T> {
         }
     }
 
-    /// Ends an op, by editing each row whose allowance it has put out of date.
+    /// Ends an op, by editing the rows whose allowances it has put out of date, or as many as one op may.
     pub(crate) fn renew_allowances(&mut self) {
         while let Some(team) = self.stale_teams.pop_first() {
-            let mut answer = self.row.take();
-            for id in collect(self.table, &keys::allowed(&team), |key, _| keys::last_id(key)) {
-                self.edit(id, |_, _| Ok(())).ok();
-                if answer.as_ref().is_some_and(|row| row.id == id) {
-                    answer = self.row.take();
+            match load(self.table, &keys::renewal(&team)) {
+                // Starting again would never reach the last rows, while the share keeps changing.
+                Some(Renewal { next, .. }) => {
+                    self.table.put(&keys::renewal(&team), &Renewal { next, repeats: true }.encode())
                 }
+                None => self.renew(&team, Renewal::FIRST),
             }
-            self.row = answer;
         }
+    }
+
+    pub(crate) fn go_on_renewing(&mut self, team: &str) -> Verdict {
+        let renewal = load(self.table, &keys::renewal(team)).ok_or(Refusal::NotFound)?;
+        self.table.delete(&keys::renewal(team));
+        self.renew(team, renewal);
+        Ok(())
+    }
+
+    fn renew(&mut self, team: &str, Renewal { next, repeats }: Renewal) {
+        let most = if is_0_5(self.table) { RENEWED_BY_AN_OP - self.renewed } else { usize::MAX - 1 };
+        let (all, mut answer) = (keys::allowed(team), self.row.take());
+        let mut ids =
+            collect_from(self.table, &all, &keys::with_id(&all, next), most + 1, |key, _| keys::last_id(key));
+        let rest = ids.split_off(most.min(ids.len())).pop().map(|next| Renewal { next, repeats });
+        if let Some(rest) = rest.or(repeats.then_some(Renewal::FIRST)) {
+            self.table.put(&keys::renewal(team), &rest.encode());
+        }
+        self.renewed += ids.len();
+        for id in ids {
+            self.edit(id, |_, _| Ok(())).ok();
+            if answer.as_ref().is_some_and(|row| row.id == id) {
+                answer = self.row.take();
+            }
+        }
+        self.row = answer;
     }
 
     pub(crate) fn set_terms(&mut self, team: &str, version: u32, terms: Terms) -> Verdict {
@@ -81,10 +112,39 @@ impl<T: TableMut> Machine<'_, T> {
         Ok(())
     }
 
+    /// Refuses a report that has been counted.
+    fn note_report(&mut self, run: u64, number: u64) -> Verdict {
+        let (key, number, now) = (keys::last_report(run), number.to_be_bytes(), self.now.0.to_be_bytes());
+        let last = self.table.get(&key);
+        require(last.as_ref().is_none_or(|last| last[..number.len()] < number[..]))?;
+        if !is_0_5(self.table) {
+            self.table.put(&key, &number);
+            return Ok(());
+        }
+        if last.is_none() {
+            self.forget_ended_runs(&key);
+        }
+        self.table.put(&key, &[number, now].concat());
+        Ok(())
+    }
+
+    /// Runs are random, so each new one looks at another few. One that has no time yet gets the present.
+    fn forget_ended_runs(&mut self, from: &[u8]) {
+        let oldest = self.now.0.saturating_sub(REPORTS_KEPT_MS).to_be_bytes();
+        for from in [from, keys::LAST_REPORTS] {
+            let owned = |key: &[u8], value: &[u8]| (key.to_vec(), value.to_vec());
+            for (key, value) in collect_from(self.table, keys::LAST_REPORTS, from, RUNS_LOOKED_AT, owned) {
+                match value.split_at(size_of::<u64>()) {
+                    (number, []) => self.table.put(&key, &[number, &self.now.0.to_be_bytes()].concat()),
+                    (_, time) if time < &oldest[..] => self.table.delete(&key),
+                    _ => {}
+                }
+            }
+        }
+    }
+
     pub(crate) fn count_used(&mut self, run: u64, number: u64, all: Vec<Used>) -> Verdict {
-        let (key, number) = (keys::last_report(run), number.to_be_bytes());
-        require(self.table.get(&key).is_none_or(|last| last[..] < number[..]))?;
-        self.table.put(&key, &number);
+        self.note_report(run, number)?;
         for Used { database, team, usage: used } in all {
             if self.add_usage(database, used).is_ok() {
                 continue;

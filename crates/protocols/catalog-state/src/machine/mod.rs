@@ -44,6 +44,8 @@ pub(crate) struct Machine<'a, T> {
     pub inherits_script: Option<DatabaseId>,
     /// The teams whose rows' allowances it has yet to renew.
     pub stale_teams: BTreeSet<String>,
+    /// How many rows it has edited for that.
+    pub renewed: usize,
 }
 
 impl<'a, T: TableMut> Machine<'a, T> {
@@ -56,6 +58,7 @@ impl<'a, T: TableMut> Machine<'a, T> {
             node: None,
             inherits_script: None,
             stale_teams: BTreeSet::new(),
+            renewed: 0,
         }
     }
 

@@ -65,6 +65,7 @@ impl<T: TableMut> Machine<'_, T> {
                 entry.note_eviction(machine.now);
                 Ok(())
             }),
+            Op::RenewAllowances(team) => self.go_on_renewing(&team),
             Op::House(database, housing) => self.edit(database, |_, entry| entry.house(housing)),
             Op::Node { info, alive } => {
                 self.record_node(info, alive);

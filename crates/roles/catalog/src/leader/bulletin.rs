@@ -3,6 +3,8 @@
 //! Rows tell of most changes. An awake database's commits are in no row, so its compute [is asked](super::followers).
 //! The bulletin remembers how far it has told of each, and so says nothing when the row catches up.
 
+mod waiters;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -10,8 +12,10 @@ use tidewell_catalog_state::{Entry, RowChange};
 use tidewell_core::{DatabaseId, NodeName, Position};
 use tidewell_wire::changes::{Changed, Followed, Mark};
 use tidewell_wire::row::Row;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify};
 use tokio::time::Instant;
+
+use self::waiters::{Stirred, Waiters};
 
 /// About 60 MB. A follower whose notices have gone reads its team's rows instead.
 const NOTICES_MAX: usize = 200_000;
@@ -49,7 +53,9 @@ struct Board {
     awake: BTreeSet<DatabaseId>,
     /// Those of them whose next commit nobody has asked their computes for.
     unwatched: BTreeSet<DatabaseId>,
-    stirred: watch::Sender<()>,
+    /// Has one follower ask for those.
+    needs_watch: Arc<Notify>,
+    waiters: Waiters,
     /// When the last survey of its computes began. Locked during one.
     surveyed: Arc<Mutex<Option<Instant>>>,
 }
@@ -84,11 +90,15 @@ impl Bulletin {
         self.last_change = self.last_change.max(row.extras.change);
         let before = before.as_ref().filter(|it| it.is_in_use()).map(|it| &it.row);
         let told = self.awake.get(&row.id).map(|awake| awake.told.position);
+        // For those who follow only its old name, it has been deleted.
+        if let Some(before) = before.filter(|it| !after.is_in_use() || it.name != row.name) {
+            let (gone, next) = (Changed::of(before, before.position), self.next_notice);
+            self.on_boards(&before.team, |board| board.waiters.stir(&gone, next));
+        }
         if !after.is_in_use() {
-            if let Some(before) = before {
+            if before.is_some() {
                 self.note_asleep(row.id);
                 self.withdraw(row.id);
-                self.on_boards(&before.team, |board| board.stirred.send_replace(()));
             }
             return;
         }
@@ -120,7 +130,7 @@ impl Bulletin {
             self.on_boards(&row.team, |board| {
                 board.awake.insert(row.id);
                 board.unwatched.insert(row.id);
-                board.stirred.send_replace(());
+                board.needs_watch.notify_one();
             });
         }
     }
@@ -137,7 +147,7 @@ impl Bulletin {
         self.next_notice += 1;
         self.on_boards(&team, |board| {
             board.notices.insert(number);
-            board.stirred.send_replace(());
+            board.waiters.stir(&database, number);
         });
         self.latest.insert(database.id, number);
         self.notices.insert(number, (team, database));
@@ -213,12 +223,18 @@ impl Bulletin {
             Vec::from_iter(ids.filter(|id| self.awake.get(id).is_some_and(|it| it.compute == *compute)));
         let board = self.board(scope);
         board.unwatched.extend(still_there);
-        board.stirred.send_replace(());
+        board.needs_watch.notify_one();
     }
 
-    /// It changes when there is something to read, or to watch.
-    pub fn subscribe(&mut self, scope: &Scope) -> watch::Receiver<()> {
-        self.board(scope).stirred.subscribe()
+    /// The first changes when there is something to read, and the second wakes one follower when there is something to watch.
+    pub fn subscribe(&mut self, followed: &Followed) -> (Stirred, Arc<Notify>) {
+        let board = self.board(&followed.team);
+        (board.waiters.subscribe(followed), board.needs_watch.clone())
+    }
+
+    /// For a follower that had read every notice as it subscribed: the first that it still needs to read.
+    pub fn first_wanted(&self, stirred: &Stirred) -> u64 {
+        stirred.borrow().unwrap_or(self.next_notice)
     }
 
     /// Looks at up to `limit` notices from a mark on. Gives the parts of [`News`](tidewell_wire::changes::News).

@@ -47,8 +47,8 @@ impl Leader {
             self.survey(scope).await;
         }
         loop {
-            let (mut stirred, (mut changed, next, changes_from)) =
-                self.with_bulletin(|it| (it.subscribe(scope), it.read(&followed, mark, DATABASES_AN_ANSWER)));
+            let ((mut stirred, needs_watch), (mut changed, next, changes_from)) = self
+                .with_bulletin(|it| (it.subscribe(&followed), it.read(&followed, mark, DATABASES_AN_ANSWER)));
             let deletions = self.member.state.read(|table| {
                 // One that has gone since the bulletin was read must not be listed after its deletion.
                 if let Some(changed) = &mut changed {
@@ -62,10 +62,18 @@ impl Leader {
                 && deletions.as_ref().is_some_and(|it| it.deleted.is_empty() && !it.has_more);
             (mark, deletions_from) = (next, deletions.as_ref().map(|it| it.next));
             if is_quiet && Instant::now() < deadline {
-                self.watch(scope);
-                if timeout_at(deadline, stirred.changed()).await.is_ok() {
-                    continue;
+                let keep_watch = async {
+                    loop {
+                        self.watch(scope);
+                        needs_watch.notified().await;
+                    }
+                };
+                tokio::select! {
+                    _ = timeout_at(deadline, stirred.changed()) => {}
+                    () = keep_watch => {}
                 }
+                mark.notice = self.with_bulletin(|it| it.first_wanted(&stirred));
+                continue;
             }
             return Ok(News { era: self.rebuild_number, changed, mark, changes_from, deletions });
         }

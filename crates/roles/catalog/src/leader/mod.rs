@@ -21,10 +21,12 @@ mod footholds;
 mod health;
 mod homes;
 mod late_reads;
+mod listings;
 mod moves;
 mod news;
 mod notify;
 mod recent;
+mod renewals;
 mod reviews;
 mod routes;
 mod set_aside;
@@ -82,6 +84,7 @@ pub struct Leader {
     awaited: news::Awaited,
     /// Absent until somebody follows a team. Locked before the state is read.
     bulletin: Mutex<Option<bulletin::Bulletin>>,
+    listings: listings::Listings,
     witnessed: terms::Witnessed,
     announced: admissions::Announced,
     ended: CancellationToken,
@@ -198,6 +201,7 @@ async fn lead(member: &Arc<Member>, slot: &Slot, term: u64) -> anyhow::Result<()
             seals: Mutex::default(),
             awaited: news::Awaited::default(),
             bulletin: Mutex::default(),
+            listings: listings::Listings::default(),
             witnessed: terms::Witnessed::default(),
             announced: admissions::Announced::default(),
             ended: CancellationToken::new(),
@@ -216,6 +220,7 @@ async fn lead(member: &Arc<Member>, slot: &Slot, term: u64) -> anyhow::Result<()
     leader.spawn(crate::archive::keep(member.clone()));
     leader.spawn(leader.clone().settle());
     leader.spawn(leader.clone().bind_zones());
+    leader.spawn(leader.clone().renew_allowances());
     leader.spawn(leader.clone().call_witnesses());
     leader.spawn(leader.clone().announce_arrivals());
     leader.spawn(crate::hours::keep(member.clone()));

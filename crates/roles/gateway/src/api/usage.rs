@@ -286,10 +286,14 @@ impl Gateway {
         of: Payers,
         (from, to): (Timestamp, Timestamp),
     ) -> Result<BTreeMap<String, hours::Hour>> {
+        let team = match &of {
+            Payers::Databases { team: Some(team), .. } => team.clone(),
+            _ => String::new(),
+        };
         let (mut totals, mut next) = (BTreeMap::<_, hours::Hour>::new(), Some(of));
         while let Some(of) = next {
             let sums;
-            (sums, next) = self.node.catalog.call(&SumUsage { of, from, to }).await?;
+            (sums, next) = self.read_patiently(&team, &SumUsage { of, from, to }).await?;
             let mut sums = stream::iter(sums).map(|sum| self.whole_sum(sum)).buffer_unordered(SUMS_IN_FLIGHT);
             while let Some((name, sum)) = sums.try_next().await? {
                 let total = totals.entry(name).or_default();
