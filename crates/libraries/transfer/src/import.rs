@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
+use tidewell_sql_text::{TooNew, too_new};
 use tidewell_sqlite_file::{Digits, TREE_SHAPE};
 use tokio::task::JoinSet;
 
@@ -47,6 +48,8 @@ pub struct Imported {
     pub page_size: PageSize,
     /// What the user should know of how it may differ from the file.
     pub notes: Vec<String>,
+    /// The newest function that its definitions call, if some release lacks that.
+    pub newest_call: Option<TooNew>,
 }
 
 /// Stores a SQLite file as `database`'s layers and head, at position 0.
@@ -91,12 +94,16 @@ pub async fn import(
     notes.extend(verified.unusable.iter().take(UNUSABLE_NOTES_MAX).map(|(table, module)| {
         format!("the virtual table {table:.100} needs the module {module:.100}, which is absent, so it can only be dropped")
     }));
+    let read = spool.clone();
+    let schema = work(move || schema_rows(&*read, read.page_count())).await?;
+    let newest_call = schema.iter().filter_map(|row| too_new(&row.sql, 0)).max_by_key(|call| call.version);
+    drop(schema);
 
     let import = Import::begin(store, database, spool, verified.roots).await?;
     let (trees, generation) = import.trees();
     let head = import.finish(survey(trees, generation, temp_dir).await?).await?;
     notes.extend((was_in_wal_mode && in_wal_mode == InWalMode::Note).then(|| WAL_NOTE.to_owned()));
-    Ok(Imported { head, page_size, notes })
+    Ok(Imported { head, page_size, notes, newest_call })
 }
 
 async fn erase_deleted_places(spool: &Arc<Spool>, temp_dir: &Path) -> Result<(), Error> {

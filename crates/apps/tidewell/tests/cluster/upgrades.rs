@@ -141,3 +141,34 @@ async fn a_new_node_serves_nothing_until_it_knows_the_version() {
     std::fs::remove_dir(&file).unwrap();
     eventually("it has recorded the version", async || file.is_file()).await;
 }
+
+#[tokio::test]
+async fn no_definition_takes_a_new_function_until_the_upgrade_is_final() {
+    let roles = ["catalog", "log", "page", "compute", "gateway"];
+    let older = roles.map(|role| format!("--node-option={role}=--newest-version=8"));
+    let mut cluster = start(&older.each_ref().map(String::as_str)).await;
+    let api = cluster.api();
+    let database = api.create("shop").await;
+    database.run("CREATE TABLE t (x); INSERT INTO t VALUES (reverse('ab'))").await;
+    let definitions = [
+        "CREATE INDEX i ON t (reverse(x))",
+        "ALTER TABLE t ADD COLUMN y AS (lpad(x, 5, '0'))",
+        "ALTER TABLE t ALTER COLUMN x TO x CHECK (repeat(x, 2) > '')",
+    ];
+    for definition in definitions {
+        let refusal = database.script(definition).await.unwrap_err();
+        assert!(format!("{refusal:?}").contains("upgrade is final"), "{refusal:?}");
+    }
+    let file = crate::sqlite_file("CREATE VIEW v AS SELECT rand()");
+    let refusal = api.import("copy", file.clone()).await.err().unwrap();
+    assert!(format!("{refusal:?}").contains("rand() until"), "{refusal:?}");
+
+    for name in roles.iter().flat_map(|role| cluster.names(role)).collect::<Vec<_>>() {
+        cluster.restart_with(&name, &["--newest-version=9"]).await;
+    }
+    eventually("it is final", async || api.call("POST", "upgrade/finalize", json!({})).await.is_ok()).await;
+    for definition in definitions {
+        eventually("it is taken", async || database.script(definition).await.is_ok()).await;
+    }
+    eventually("it is imported", async || api.import("copy", file.clone()).await.is_ok()).await;
+}

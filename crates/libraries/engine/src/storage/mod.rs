@@ -33,6 +33,11 @@ pub trait Storage: Send + Sync {
     /// its old one has gone stale.
     fn lock(&self) -> BoxFuture<'_, Result<Box<dyn WriteLock>, Error>>;
 
+    /// It decides [which functions](tidewell_sql_text::too_new) a definition may call.
+    fn cluster_version(&self) -> u16 {
+        u16::MAX
+    }
+
     /// Whether a transaction that now begins to write is to gather its [`Commit::paths`].
     fn wants_paths(&self) -> bool {
         false

@@ -82,6 +82,11 @@ impl Run<'_, '_> {
 
     fn execute(&mut self, text: &str, kind: Kind, stmt: &Stmt) -> Result<StmtResult, Error> {
         let (connection, database) = (&mut *self.connection, self.database);
+        if matches!(kind, Kind::Other | Kind::AlterColumn)
+            && let Some(call) = tidewell_sql_text::too_new(text, connection.file().cluster_version())
+        {
+            return Err(tidewell_sqlite::refusal(call.to_string()).into());
+        }
         let had_added = !connection.file().adds_nothing && connection.handle().is_writing();
         connection.file().adds_nothing = false;
         let was_autocommit = connection.handle().is_autocommit();

@@ -302,6 +302,10 @@ impl<R: Requester> Storage for PrimaryStorage<R> {
         self.0.pages.page_size
     }
 
+    fn cluster_version(&self) -> u16 {
+        self.0.pages.claim.context.node.versions().cluster.map_or(0, |it| it.in_use.0)
+    }
+
     fn wants_paths(&self) -> bool {
         self.0.pages.claim.has_feed()
     }

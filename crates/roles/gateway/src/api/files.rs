@@ -244,6 +244,12 @@ impl Gateway {
         }
         let imported = imported?;
         self.require_team_unblocked(&row).await?;
+        if let Some(call) = imported
+            .newest_call
+            .filter(|it| !self.node.versions().may_use(tidewell_wire::version::Version(it.version)))
+        {
+            return Err(Failure::conflict("CONFLICT", call));
+        }
         let row = self
             .record(&grant, with_head(Row { page_size: imported.page_size, ..row }, imported.head), None)
             .await?;

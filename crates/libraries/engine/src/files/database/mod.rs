@@ -329,6 +329,10 @@ impl DatabaseFile {
         self.snapshot.insert(snapshot)
     }
 
+    pub fn cluster_version(&self) -> u16 {
+        self.storage.cluster_version()
+    }
+
     fn fail(&mut self, error: Error) -> c_int {
         self.failure.get_or_insert(error);
         sys::SQLITE_IOERR
