@@ -42,14 +42,14 @@ pub struct ScratchFile {
     /// Made by the first call.
     file: Arc<OnceLock<File>>,
     /// Only its blocking threads are used. The process's own may all be waiting for them.
-    threads: Option<Runtime>,
+    threads: Option<Box<Runtime>>,
 }
 
 impl ScratchFile {
     pub fn new(folder: impl Into<PathBuf>, make: MakeFile) -> Self {
         let threads =
             Builder::new_current_thread().thread_name("scratch").thread_keep_alive(THREAD_LINGERS).build();
-        let threads = Some(threads.expect("a runtime with no driver asks the system for nothing"));
+        let threads = Some(threads.expect("a runtime with no driver asks the system for nothing").into());
         Self { folder: folder.into(), make, file: Arc::default(), threads }
     }
 
