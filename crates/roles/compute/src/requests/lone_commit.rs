@@ -14,7 +14,6 @@ use tidewell_wire::version::Version;
 use crate::database::Database;
 use crate::pages::server;
 
-const REPEAT: &str = "COMMIT /* repeated */";
 /// The most commits that a repeat has searched, which is ten seconds' worth on a very busy database.
 const TRACED_MAX: u64 = 100_000;
 
@@ -30,7 +29,7 @@ impl LoneCommit {
         let [StreamRequest::Execute { stmt }, rest @ ..] = requests else { return None };
         let copy = match stmt.sql.as_deref()? {
             "COMMIT" => Self::First,
-            REPEAT => Self::Repeat,
+            tidewell_wire::baton::REPEATED_COMMIT => Self::Repeat,
             _ => return None,
         };
         rest.iter()

@@ -282,3 +282,28 @@ async fn a_socket_owes_only_a_few_pongs_however_many_streams_wait_for_one() {
         socket.close();"#;
     succeeds(&mut script("owed.js", source, &cluster).await).await;
 }
+
+/// The compute dies once the first of two transactions is in the log.
+#[tokio::test]
+async fn a_repeat_on_a_socket_never_answers_for_an_earlier_transaction() {
+    let (cluster, shop) = shop(&[]).await;
+    shop.run("SELECT 1").await;
+    let source = r#"import assert from "node:assert/strict"; import { ready } from "./sockets.js";
+        import { setTimeout as sleep } from "node:timers/promises";
+        const socket = await ready(), signal = (name, pids) => pids.split(" ").forEach((pid) => process.kill(+pid, name));
+        for (const sql of ["BEGIN", "INSERT INTO t VALUES ('first')"]) await socket.run(sql);
+        signal("SIGSTOP", process.env.LOGS);
+        const rest = ["COMMIT", "BEGIN", "INSERT INTO t VALUES ('second')", "COMMIT"];
+        for (const sql of rest) socket.tell("execute", { stmt: { sql } });
+        await sleep(400), signal("SIGSTOP", process.env.COMPUTE), signal("SIGCONT", process.env.LOGS);
+        await sleep(300), signal("SIGKILL", process.env.COMPUTE);
+        for (const _ of rest) await socket.hear();
+        const { error } = await socket.run("COMMIT /* repeated */");
+        const { rows } = (await (await ready()).run("SELECT * FROM t")).response.result;
+        assert(error || JSON.stringify(rows).includes("second"), "the repeat has confirmed an absent row");
+        process.exit();"#;
+    let pid = |name: &String| cluster.node(name).pid.to_string();
+    let mut node = script("repeat.js", source, &cluster).await;
+    node.env("LOGS", Vec::from_iter(cluster.names("log").iter().map(pid)).join(" "));
+    succeeds(node.env("COMPUTE", pid(&cluster.api().compute_of("shop").await))).await;
+}

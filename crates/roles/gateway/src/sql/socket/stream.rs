@@ -6,7 +6,7 @@ use tidewell_hrana::{
     Batch, CursorEntry, CursorRequest, Error, Event, Manner, PipelineRequest, PipelineResponse,
     ServerMessage, SocketResponse, StreamRequest, StreamResponse, StreamState, as_socket_message, code,
 };
-use tidewell_wire::baton::Baton;
+use tidewell_wire::baton::{Baton, REPEATED_COMMIT};
 use tokio::sync::mpsc;
 
 use super::django::DjangoGuard;
@@ -108,6 +108,8 @@ pub struct Stream {
     _charge: Charge,
     baton: Option<String>,
     state: StreamState,
+    /// That baton's stream and sequence, and how many requests have failed to move it on.
+    turn: ((u64, u64), u32),
     /// The ping that went out just before the latest answer that left the stream's transaction forfeited.
     forfeited_at: u64,
     /// For the request in hand.
@@ -139,6 +141,7 @@ impl Stream {
             socket,
             baton: None,
             state,
+            turn: Default::default(),
             forfeited_at,
             manner,
             grant: None,
@@ -216,6 +219,19 @@ impl Stream {
         is_last: bool,
         charge: &mut Charge,
     ) -> Result<Done, Error> {
+        match &work {
+            Work::Run(StreamRequest::Execute { stmt }) if stmt.sql.as_deref() == Some(REPEATED_COMMIT) => {
+                // The baton would answer for the first of them, and its client asks about the last.
+                if self.turn.1 > 1 {
+                    return Err(Failure::outcome_unknown(
+                        "several requests have gone unanswered on this stream",
+                    )
+                    .into());
+                }
+            }
+            Work::Run(StreamRequest::GetAutocommit) => {}
+            _ => self.turn.1 = self.turn.1.saturating_add(1),
+        }
         let response = match work {
             Work::Run(_) | Work::OpenCursor { .. } if self.cursor.is_some() => self.refused(
                 Error::new(code::PROTOCOL_ERROR, "the stream has a cursor open"),
@@ -360,7 +376,12 @@ impl Stream {
 
     fn take_baton(&mut self, baton: Option<String>) {
         self.baton = baton;
-        self.state = self.read_baton().map(|baton| baton.state).unwrap_or_default();
+        let (state, turn) =
+            self.read_baton().map(|it| (it.state, (it.stream, it.sequence))).unwrap_or_default();
+        self.state = state;
+        if turn != self.turn.0 {
+            self.turn = (turn, 0);
+        }
     }
 
     fn read_baton(&self) -> Option<Baton> {
