@@ -5,6 +5,13 @@ use std::time::Duration;
 
 use tidewell_budget::{Budget, fiber};
 
+/// The running turn counts for its length, up to about two slices. A longer one has probably lost its core.
+const TURN_MAX: Duration = Duration::from_micros(400);
+
+fn used() -> Duration {
+    fiber::cpu_time_now().min(fiber::cpu_time() + TURN_MAX)
+}
+
 /// The running request's.
 pub(super) struct Bill {
     budget: Arc<Budget>,
@@ -30,11 +37,11 @@ impl Bill {
 
     /// Only for the request's fiber.
     pub fn cpu(&self) -> Cpu {
-        Cpu { used: fiber::cpu_time_now(), waived: self.waived }
+        Cpu { used: used(), waived: self.waived }
     }
 
     pub fn since(&self, before: Cpu) -> Duration {
-        fiber::cpu_time_now().saturating_sub(before.used).saturating_sub(self.waived - before.waived)
+        used().saturating_sub(before.used).saturating_sub(self.waived - before.waived)
     }
 
     pub fn waive(&mut self, cpu: Duration) {
