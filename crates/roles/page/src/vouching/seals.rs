@@ -44,12 +44,11 @@ pub async fn check_commits(
     let Some(database) = server.attached(database) else { return Ok(Vec::new()) };
     let detached = database.detached.clone();
     let work = async move {
-        let timeline = database.applied(position).await?;
-        let has_it = || timeline.head().filter(|head| head.reference.position >= position);
-        // The row can tell of a head before the answer to its swap has come.
-        let head = loop {
-            match has_it() {
-                Some(head) => break head,
+        // The row can tell of a head before the answer to its swap has come, or before a new load has it.
+        let (timeline, head) = loop {
+            let timeline = database.applied(position).await?;
+            match timeline.head().filter(|head| head.reference.position >= position) {
+                Some(head) => break (timeline, head),
                 None => tokio::time::sleep(HEAD_PAUSE).await,
             }
         };
