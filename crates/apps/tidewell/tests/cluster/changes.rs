@@ -79,7 +79,7 @@ async fn a_change_behind_a_pass_that_is_under_way_comes_with_the_next() {
     assert_eq!(follower.next(true).await.len(), 1000);
     follower.api.database("db-0005").run("CREATE TABLE t (x)").await;
     follower.api.suspend("db-0005").await;
-    assert_eq!(follower.next(false).await, ["db-1000@0"]);
+    assert_eq!(follower.next(true).await, ["db-1000@0"]);
     assert_eq!(follower.next(false).await, ["db-0005@1"]);
 }
 
@@ -149,6 +149,11 @@ async fn a_read_only_token_follows_just_what_it_reaches_until_it_is_revoked() {
     };
     assert_eq!(during(of_group.wait(), events).await, ["paris@1"]);
     assert_eq!(whole.ask("group=default", false).await, ["-lima"]);
+    for (path, status) in
+        [(format!("changes?cursor={}", whole.cursor), 410), ("changes?group=ue".into(), 400)]
+    {
+        assert_eq!(api.call("GET", &path, Value::Null).await.unwrap_err().status, status, "{path}");
+    }
 
     let own = api.post("databases/paris/tokens", json!({"access": "read_only"})).await;
     let writer = named(json!({"name": "writer", "access": "read_write"})).await;

@@ -11,6 +11,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tidewell_wire::catalog::List;
 use tidewell_wire::changes::{AwaitChanges, Changed, Followed, Mark, News};
 use tidewell_wire::names::split;
@@ -67,13 +68,15 @@ pub struct ChangedDatabase {
 /// Callers hold it as its fields, with dots between. One from release 0.3.0 lacks the first part.
 ///
 /// ```text
-/// DELETIONS_BULLETIN_NOTICE.ERA.FROM[.NEXT.NAME]
+/// DELETIONS_BULLETIN_NOTICE[_SCOPE].ERA.FROM[.NEXT.NAME]
 /// ```
 #[derive(Default)]
 struct Cursor {
     /// Deletions from this number on are wanted. Absent in a new cursor.
     deletions_from: Option<u64>,
     mark: Mark,
+    /// A [digest](scope_of) of what was followed, since it has passed over all else. Absent before release 0.5.0.
+    scope: Option<u64>,
     /// A rebuilt catalog has another, and knows nothing of earlier changes.
     era: u64,
     /// A pass wants the changes from this number on.
@@ -87,7 +90,9 @@ impl Cursor {
         let (first, rest) = text.split_once('.')?;
         let numbers: Vec<u64> = first.split('_').map(|it| it.parse().ok()).collect::<Option<_>>()?;
         let (deletions_from, mark, rest) = match numbers[..] {
-            [deletions, bulletin, notice] => (Some(deletions), Mark { bulletin, notice }, rest),
+            [deletions, bulletin, notice] | [deletions, bulletin, notice, _] => {
+                (Some(deletions), Mark { bulletin, notice }, rest)
+            }
             [_] => (None, Mark::default(), text),
             _ => return None,
         };
@@ -100,6 +105,7 @@ impl Cursor {
         Some(Self {
             deletions_from: deletions_from.or(Some(from).filter(|it| *it > 0)),
             mark,
+            scope: numbers.get(3).copied(),
             era,
             from,
             pass,
@@ -119,7 +125,7 @@ impl Cursor {
 }
 
 fn start_afresh(why: &str) -> Failure {
-    let message = format!("{why}, so deletions may be forgotten: ask without a cursor");
+    let message = format!("{why}, so changes or deletions may be missed: ask without a cursor");
     Failure::new(StatusCode::GONE, "START_AFRESH", message)
 }
 
@@ -127,7 +133,8 @@ impl fmt::Display for Cursor {
     fn fmt(&self, text: &mut fmt::Formatter<'_>) -> fmt::Result {
         // A gateway of release 0.3.0 must be able to read it, until a leader has given a mark.
         if let Some(deletions) = self.deletions_from.filter(|_| self.mark != Mark::default()) {
-            write!(text, "{deletions}_{}_{}.", self.mark.bulletin, self.mark.notice)?;
+            let scope = self.scope.map(|it| format!("_{it}")).unwrap_or_default();
+            write!(text, "{deletions}_{}_{}{scope}.", self.mark.bulletin, self.mark.notice)?;
         }
         write!(text, "{}.{}", self.era, self.from)?;
         self.pass.iter().try_for_each(|(next, name)| write!(text, ".{next}.{name}"))
@@ -147,6 +154,12 @@ fn followed(grant: &Grant, team: Option<String>, group: Option<String>) -> Resul
     Ok(Followed { group: grant.group_to_list(team.as_deref(), group)?, team, prefix })
 }
 
+/// It covers the form of the names too, which for the admin have their team.
+fn scope_of(grant: &Grant, Followed { team, group, prefix }: &Followed) -> u64 {
+    let digest = Sha256::digest(serde_json::json!([grant.owner(), team, group, prefix]).to_string());
+    u64::from_be_bytes(*digest.first_chunk().expect("it has 32 bytes"))
+}
+
 /// List the databases that have changed since a cursor, without waking any
 #[utoipa::path(get, path = "/api/v1/changes", params(ChangesQuery), responses((status = 200, body = Changes)))]
 pub async fn list_changes(
@@ -155,11 +168,19 @@ pub async fn list_changes(
     Query(ChangesQuery { cursor, team, group, wait_ms }): Query<ChangesQuery>,
 ) -> Result<Json<Changes>> {
     let (followed, deadline) = (followed(&grant, team, group)?, Instant::now() + wait_time(wait_ms)?);
+    if let (None, Followed { team: Some(team), group: Some(group), .. }) = (&cursor, &followed) {
+        gateway.require_group(team, group).await?;
+    }
+    let scope = scope_of(&grant, &followed);
     let cursor = cursor.as_deref().map_or(Some(Cursor::default()), Cursor::parse);
     let mut cursor =
         cursor.ok_or_else(|| Failure::bad_request("the cursor is not one that this call gave"))?;
     let (has_bulletin, mut is_first) = (gateway.node.versions().may_use(Version::RELEASE_0_4), true);
     loop {
+        if cursor.scope.is_some_and(|it| it != scope) {
+            return Err(start_afresh("the cursor was given for another team, group or prefix"));
+        }
+        cursor.scope = gateway.node.versions().may_use(Version::RELEASE_0_5).then_some(scope);
         let Found { deleted, mut changed, more } = if has_bulletin && cursor.pass.is_none() {
             let (mark, deletions_from, wait) =
                 (cursor.mark, cursor.deletions_from, deadline - Instant::now());
@@ -169,7 +190,10 @@ pub async fn list_changes(
         } else {
             let (era, last) = gateway.node.catalog.call(&ReadLastChange).await?;
             cursor.enter(era)?;
-            gateway.go_on_with_pass(&grant, &followed, &mut cursor, last + 1).await?
+            // What has changed behind a pass since an earlier call began it is still to be told.
+            let was_begun = cursor.pass.is_some();
+            let found = gateway.go_on_with_pass(&grant, &followed, &mut cursor, last + 1).await?;
+            Found { more: found.more || was_begun, ..found }
         };
         let is_over = Instant::now() >= deadline || gateway.leaving.is_cancelled();
         let is_empty = deleted.is_empty() && changed.is_empty();

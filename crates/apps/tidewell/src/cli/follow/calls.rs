@@ -22,7 +22,7 @@ pub enum Failure {
     FeedOff(String),
     /// An outage.
     Passing(String),
-    /// Somebody must see to the database, as when it is blocked or damaged.
+    /// Somebody must see to the database, as when it is blocked or damaged, or has a row that is too large.
     Lasting(String),
     Fatal(anyhow::Error),
 }
@@ -114,8 +114,9 @@ async fn send<T: DeserializeOwned>(request: RequestBuilder, wait: Duration) -> R
         (Some("START_AFRESH"), _) => Failure::StartAfresh,
         (Some("NOT_FOUND"), _) => Failure::Gone(message),
         (Some("FEED_OFF"), _) => Failure::FeedOff(message),
-        (Some("DAMAGED"), _) | (Some(_), 409) => Failure::Lasting(message),
+        (Some("DAMAGED"), _) => Failure::Lasting(message),
         (_, 429 | 500..) => Failure::Passing(message),
-        _ => Failure::Fatal(anyhow!(message)),
+        (None, _) | (_, 401) => Failure::Fatal(anyhow!(message)),
+        (Some(_), _) => Failure::Lasting(message),
     })
 }

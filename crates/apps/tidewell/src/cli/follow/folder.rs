@@ -1,7 +1,10 @@
 //! A folder of numbered files of changes, and the cursors that they lead to.
 //!
-//! Lines go to a partial file, and cursors into an open transaction of `follow.db`. Saving syncs the file, commits, and then
+//! Lines go to a partial file, and cursors into an open transaction of `_follow.db`. Saving syncs the file, commits, and then
 //! gives the file its name. After a kill, a partial file whose commit is there gets its name, and any other is dropped.
+//!
+//! A feed's `due` counts the turns that it has had since it became due. It is null if the feed has caught up, and -1 if this
+//! run has set it aside.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -17,11 +20,14 @@ const FILE_BYTES_MAX: usize = 256 << 20;
 const SCHEMA: &str = "PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE;
     CREATE TABLE IF NOT EXISTS run (source TEXT, cursor TEXT, files INTEGER, lines INTEGER);
     CREATE TABLE IF NOT EXISTS feeds (name TEXT PRIMARY KEY, id TEXT UNIQUE, cursor TEXT, due INTEGER);
-    CREATE INDEX IF NOT EXISTS by_turn ON feeds (due) WHERE due IS NOT NULL";
+    CREATE INDEX IF NOT EXISTS by_turn ON feeds (due) WHERE due IS NOT NULL;
+    UPDATE feeds SET due = 0 WHERE due < 0";
 
 pub struct Folder {
     path: PathBuf,
     format: Format,
+    /// Begins the names of the state and the partial file, so that a tool which reads the whole folder passes over them.
+    hidden: &'static str,
     state: Connection,
     /// How many are saved.
     files: i64,
@@ -41,7 +47,9 @@ impl Folder {
     /// `source` says what is followed, and must be the same each time.
     pub fn open(path: &Path, format: Format, source: &str) -> Result<Self> {
         fs::create_dir_all(path).with_context(|| format!("can't make {}", path.display()))?;
-        let state = Connection::open(path.join("follow.db"))?;
+        // A folder of release 0.4.0 keeps its names.
+        let hidden = if path.join("follow.db").try_exists()? { "" } else { "_" };
+        let state = Connection::open(path.join(format!("{hidden}follow.db")))?;
         state
             .execute_batch(SCHEMA)
             .with_context(|| format!("can't lock {}: is it being followed into?", path.display()))?;
@@ -53,24 +61,32 @@ impl Folder {
             "{} follows {earlier}, so use another folder for {source}",
             path.display()
         );
-        let folder = Self { path: path.into(), format, state, files, lines, partial: None };
-        if folder.file(files, "partial").exists() {
-            folder.name_last_file()?;
-        }
+        let folder = Self { path: path.into(), format, hidden, state, files, lines, partial: None };
+        folder.name_last_file()?;
         ensure!(
-            !folder.file(files + 1, format.extension()).exists(),
-            "{} has files that its follow.db knows nothing of",
+            !folder.file(files + 1).exists(),
+            "{} has files that its {hidden}follow.db knows nothing of",
             path.display()
         );
         Ok(folder)
     }
 
-    fn file(&self, number: i64, extension: &str) -> PathBuf {
-        self.path.join(format!("{number:012}.{extension}"))
+    fn file(&self, number: i64) -> PathBuf {
+        self.path.join(format!("{number:012}.{}", self.format.extension()))
+    }
+
+    fn partial_file(&self, number: i64) -> PathBuf {
+        self.path.join(format!("{}{number:012}.partial", self.hidden))
     }
 
     fn name_last_file(&self) -> Result<()> {
-        Ok(fs::rename(self.file(self.files, "partial"), self.file(self.files, self.format.extension()))?)
+        let partial = self.partial_file(self.files);
+        if partial.exists() { Ok(fs::rename(partial, self.file(self.files))?) } else { Ok(()) }
+    }
+
+    /// Whether no run has written a line.
+    pub fn is_empty(&self) -> bool {
+        self.lines == 0
     }
 
     /// Gives the line its number.
@@ -79,7 +95,7 @@ impl Folder {
             Some(ref mut partial) => partial,
             None => self
                 .partial
-                .insert(Lines::new(File::create(self.file(self.files + 1, "partial"))?, self.format)?),
+                .insert(Lines::new(File::create(self.partial_file(self.files + 1))?, self.format)?),
         };
         self.lines += 1;
         file.write(&Line { line: self.lines, ..line })
@@ -98,7 +114,7 @@ impl Folder {
             self.state.execute("UPDATE run SET files = ?, lines = ?", [self.files, self.lines])?;
         }
         self.state.execute_batch("COMMIT; BEGIN")?;
-        if self.file(self.files, "partial").exists() { self.name_last_file() } else { Ok(()) }
+        self.name_last_file()
     }
 
     /// That of the team's list.
@@ -136,7 +152,7 @@ impl Folder {
     /// Some that are due, those that have had the fewest turns first.
     pub fn take_turns(&self, count: u32) -> Result<Vec<Feed>> {
         let mut take = self.state.prepare_cached(
-            "UPDATE feeds SET due = due + 1 WHERE name IN (SELECT name FROM feeds WHERE due IS NOT NULL ORDER BY due LIMIT ?)
+            "UPDATE feeds SET due = due + 1 WHERE name IN (SELECT name FROM feeds WHERE due >= 0 ORDER BY due LIMIT ?)
              RETURNING name, id, cursor",
         )?;
         let feeds = take
@@ -145,8 +161,18 @@ impl Folder {
     }
 
     pub fn count_due(&self, count_max: u32) -> Result<u32> {
-        let count = "SELECT count(*) FROM (SELECT 1 FROM feeds WHERE due IS NOT NULL LIMIT ?)";
+        let count = "SELECT count(*) FROM (SELECT 1 FROM feeds WHERE due >= 0 LIMIT ?)";
         Ok(self.state.query_row(count, [count_max], |row| row.get(0))?)
+    }
+
+    /// It gets no more turns in this run, and is due in the next.
+    pub fn set_aside(&self, name: &str) -> Result<()> {
+        Ok(self.state.execute("UPDATE feeds SET due = -1 WHERE name = ?", [name]).map(drop)?)
+    }
+
+    pub fn names_set_aside(&self) -> Result<Vec<String>> {
+        let mut names = self.state.prepare("SELECT name FROM feeds WHERE due < 0 ORDER BY name")?;
+        Ok(names.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
     }
 
     /// Due straight after the lines that lead to the cursor.

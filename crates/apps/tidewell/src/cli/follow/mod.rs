@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
@@ -57,23 +57,36 @@ struct Follower {
     folder: RefCell<Folder>,
     /// The warnings since the last round that had no failure.
     said: RefCell<HashSet<String>>,
+    /// Those of `--tables` that no database has shown, until a folder's first run has caught up.
+    unseen_tables: RefCell<Vec<String>>,
 }
 
 pub async fn run(options: Options) -> Result<()> {
     let client = options.target.connect()?;
     let Options { database, group, tables, into, format, .. } = &options;
     let source = json!({"team": client.team, "group": group, "database": database, "tables": tables, "format": format.extension()});
-    let folder = Folder::open(into, *format, &source.to_string())?.into();
-    let follower = Follower { options, client, folder, said: RefCell::default() };
+    let folder = Folder::open(into, *format, &source.to_string())?;
+    let unseen = tables.iter().filter(|_| folder.is_empty()).flat_map(|it| it.split(','));
+    let unseen_tables = Vec::from_iter(unseen.map(|it| it.trim().to_owned())).into();
+    let follower =
+        Follower { options, client, folder: folder.into(), said: RefCell::default(), unseen_tables };
     let (mut wait, mut saved) = (Duration::ZERO, Instant::now());
     loop {
         let (has_more, failures) = follower.round(wait).await?;
-        let is_done = follower.options.once && !has_more && failures == 0;
+        let has_caught_up = !has_more && failures == 0;
+        if has_caught_up {
+            for table in follower.unseen_tables.take() {
+                eprintln!("warning: no database that was read has a table `{table}`");
+            }
+        }
+        let is_done = follower.options.once && has_caught_up;
         let mut folder = follower.folder.borrow_mut();
         if is_done || saved.elapsed() >= PAUSE {
             saved = folder.save().map(|()| Instant::now())?;
         }
         if is_done {
+            let names = folder.names_set_aside()?;
+            ensure!(names.is_empty(), "all has been copied but the changes of {}", names.join(", "));
             return Ok(());
         }
         wait = match () {
@@ -120,7 +133,7 @@ impl Follower {
                 }
                 folder.set_cursor(&list.cursor).map(|()| Some(list.more))
             }
-            // Each that has been deleted meanwhile will be found gone.
+            // Each that has been deleted meanwhile will be found gone, as will each that the token no longer reaches.
             Err(Failure::StartAfresh) => {
                 let folder = self.folder.borrow();
                 folder.make_all_due().and(folder.set_cursor("")).map(|()| Some(true))
@@ -148,12 +161,21 @@ impl Follower {
                 eprintln!("warning: {name} is left out, since {why}");
                 self.folder.borrow_mut().forget(name).map(|()| true)
             }
-            Failure::Lasting(why) if is_listed && !self.options.once => {
+            Failure::Lasting(why) if is_listed && self.options.once => {
+                eprintln!("warning: {name} is left for the next run, since {why}");
+                self.folder.borrow().set_aside(name).map(|()| true)
+            }
+            Failure::Lasting(why) | Failure::Passing(why) if is_listed => {
                 Ok(self.warn(format!("{name}: {why}")))
             }
-            Failure::Passing(why) if is_listed => Ok(self.warn(format!("{name}: {why}"))),
             Failure::Passing(why) => self.pause_for(why).await.map(|()| false),
-            Failure::Gone(why) | Failure::FeedOff(why) | Failure::Lasting(why) => bail!("{name}: {why}"),
+            Failure::Gone(why) | Failure::FeedOff(why) => {
+                let mut folder = self.folder.borrow_mut();
+                folder.forget(name)?;
+                folder.save()?;
+                bail!("{name}: {why}")
+            }
+            Failure::Lasting(why) => bail!("{name}: {why}"),
             Failure::Fatal(error) => Err(error),
         }
     }
@@ -163,6 +185,9 @@ impl Follower {
         let mut folder = self.folder.borrow_mut();
         for it in &rows.transactions {
             for change in &it.changes {
+                self.unseen_tables
+                    .borrow_mut()
+                    .retain(|it| !it.eq_ignore_ascii_case(change.source.table.trim()));
                 folder.write(Line {
                     database: name,
                     position: Some(it.position),

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tidewell_faults::client::mirror::{Mirror, parse};
-use tidewell_testkit::{Api, eventually};
+use tidewell_testkit::{Api, Cluster, eventually};
+use tokio::process::Command;
 
 use crate::{fails, start, succeeds};
 
@@ -70,10 +71,10 @@ async fn a_follower_that_is_killed_again_and_again_loses_and_doubles_nothing() {
             0 => api.erase("gone").await,
             1 => drop(api.post("databases/branch/reset", json!({})).await),
             // As if it was killed between a commit and the naming of its file.
-            2 => files(dir.path())
-                .pop()
-                .into_iter()
-                .for_each(|it| std::fs::rename(&it, it.with_extension("partial")).unwrap()),
+            2 => files(dir.path()).pop().into_iter().for_each(|it| {
+                let partial = format!("_{}.partial", it.file_stem().unwrap().display());
+                std::fs::rename(&it, it.with_file_name(partial)).unwrap()
+            }),
             _ => drop(api.post("databases/b/restore", json!({"position": 2})).await),
         }
     }
@@ -99,4 +100,79 @@ async fn one_database_is_followed_with_its_own_token() {
         succeeds(&mut follow).await;
         require_exports(dir.path(), &api, &["shop"]).await;
     }
+    api.delete("shop").await;
+    fails(follow.env("TIDEWELL_TOKEN", &api.token), "shop").await;
+    require_exports(dir.path(), &api, &[]).await;
+}
+
+/// The team has these databases, with their feeds on and a row each.
+async fn team_with(cluster: &Cluster, names: &[&str]) -> Api {
+    let team = cluster.api().post("teams", json!({"name": "acme"})).await;
+    let api = cluster.api().with_token(team["token"].as_str().unwrap());
+    for name in names {
+        api.post("databases", json!({"name": name, "row_changes": true})).await;
+        api.database(name).run("CREATE TABLE t (x); INSERT INTO t VALUES (1)").await;
+    }
+    api
+}
+
+fn follow_once(cluster: &Cluster, into: &Path, token: &str) -> Command {
+    let mut follow = cluster.command(&["follow", "--once", "--into", into.to_str().unwrap()]);
+    follow.env("TIDEWELL_TOKEN", token);
+    follow
+}
+
+#[tokio::test]
+async fn the_files_have_what_the_latest_token_reaches() {
+    let (cluster, dir) = (start(&[]).await, tempfile::tempdir().unwrap());
+    let api = team_with(&cluster, &["eu-shop", "us-shop"]).await;
+    let narrow = api.post("tokens", json!({"name": "eu", "access": "read_only", "prefix": "eu-"})).await;
+    for _ in 0..2 {
+        succeeds(&mut follow_once(&cluster, dir.path(), narrow["token"].as_str().unwrap())).await;
+        require_exports(dir.path(), &api, &["eu-shop"]).await;
+        succeeds(&mut follow_once(&cluster, dir.path(), &api.token)).await;
+        require_exports(dir.path(), &api, &["eu-shop", "us-shop"]).await;
+        api.database("us-shop").run("UPDATE t SET x = x + 1").await;
+    }
+}
+
+#[tokio::test]
+async fn a_blocked_database_is_named_and_costs_the_others_nothing() {
+    let (cluster, dir) = (start(&[]).await, tempfile::tempdir().unwrap());
+    let api = team_with(&cluster, &["ann", "bob", "cat"]).await;
+    let block = async |is_blocked: bool| {
+        api.call("PATCH", "databases/bob", json!({"block_reads": is_blocked})).await.unwrap()
+    };
+    block(true).await;
+    for _ in 0..2 {
+        fails(&mut follow_once(&cluster, dir.path(), &api.token), "but the changes of bob").await;
+        require_exports(dir.path(), &api, &["ann", "cat"]).await;
+        api.database("cat").run("UPDATE t SET x = x + 1").await;
+    }
+    block(false).await;
+    succeeds(&mut follow_once(&cluster, dir.path(), &api.token)).await;
+    require_exports(dir.path(), &api, &["ann", "bob", "cat"]).await;
+}
+
+#[tokio::test]
+async fn a_misspelt_group_or_table_is_named_and_a_folder_shows_only_its_files() {
+    let (cluster, dir) = (start(&[]).await, tempfile::tempdir().unwrap());
+    let api = team_with(&cluster, &["shop"]).await;
+    fails(follow_once(&cluster, &dir.path().join("a"), &api.token).args(["--group", "tennants"]), "tennants")
+        .await;
+    let into = dir.path().join("b");
+    let output =
+        follow_once(&cluster, &into, &api.token).args(["--tables", "T, odrers"]).output().await.unwrap();
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr),
+        "warning: no database that was read has a table `odrers`\n"
+    );
+    let names = std::fs::read_dir(&into).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    assert_eq!(names.filter(|it| !it.starts_with('_')).count(), files(&into).len());
+
+    // As release 0.4.0 has it.
+    std::fs::rename(into.join("_follow.db"), into.join("follow.db")).unwrap();
+    api.database("shop").run("INSERT INTO t VALUES (2)").await;
+    succeeds(follow_once(&cluster, &into, &api.token).args(["--tables", "T, odrers"])).await;
+    require_exports(&into, &api, &["shop"]).await;
 }

@@ -116,10 +116,13 @@ impl Gateway {
                 .team
                 .as_ref()
                 .ok_or_else(|| Failure::bad_request("a database with no team has no group"))?;
-            if self.keyring(team).await?.1.find(Kind::Group, group).is_none() {
-                return Err(Failure::bad_request(super::absent(Kind::Group, group).message));
-            }
+            self.require_group(team, group).await?;
         }
         Ok(row)
+    }
+
+    pub(in crate::api) async fn require_group(&self, team: &str, group: &str) -> Result<()> {
+        let found = self.keyring(team).await?.1.find(Kind::Group, group).map(drop);
+        found.ok_or_else(|| Failure::bad_request(super::absent(Kind::Group, group).message))
     }
 }
