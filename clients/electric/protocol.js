@@ -143,8 +143,9 @@ assert.deepEqual((await ask({ ...answer.next, live: "false" }, later)).changes, 
 
 // An answer that stops short is followed by `up-to-date` at once, even if nothing else is left to send.
 await run([
-  "INSERT INTO todos (id, owner) SELECT value, iif(value = 10, 'ada', 'bob') FROM generate_series(10, 25000)",
+  "INSERT INTO todos (id, owner) SELECT value, iif(value = 10, 'ada', 'bob') FROM generate_series(10, 12000)",
 ]);
+await run(["DELETE FROM todos WHERE id > 10"]);
 answer = await ask(answer.next, token);
 assert.deepEqual([answer.changes.length, answer.isCurrent], [1, false]);
 answer = await ask(answer.next, token);

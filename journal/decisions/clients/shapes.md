@@ -10,6 +10,7 @@ Screens use `@electric-sql/client` or TanStack DB, which speak Electric's shape 
 4. A token with a shape opens `v1/shape` and nothing else, in every release.
 5. What such a token is sent, errors included, depends on no value outside its rows and columns, nor on any from before its time. It can learn the database's position and times of commits, and roughly how many rows the table has.
 6. A parameter is bound, and is never part of SQL's text.
+7. An answer that has messages ends within no transaction but a snapshot. A transaction's deletions come before its other messages.
 
 | event | what it does |
 | --- | --- |

@@ -24,7 +24,7 @@ const PATTERN_BYTES_MAX: usize = 100;
 /// For one row, in bytes gone through. SQLite looks at the clock only where its program jumps, which may be never in a row.
 const WORK_MAX: usize = 1 << 31;
 const TOO_COSTLY: &str = "it takes too much time or memory";
-const FUNCTIONS: [&str; 15] = [
+const FUNCTIONS: [&str; 16] = [
     "->",
     "->>",
     "abs",
@@ -33,6 +33,7 @@ const FUNCTIONS: [&str; 15] = [
     "ifnull",
     "iif",
     "json_extract",
+    "json_valid",
     "length",
     "like",
     "lower",

@@ -15,6 +15,9 @@ pub enum Error {
     /// It doesn't fit its table.
     #[error("{0}")]
     Shape(String),
+    /// The table may have only rows that the filter can test by now.
+    #[error("the shape's filter fails on a row that has changed")]
+    PastRow,
     #[error(transparent)]
     Crowded(#[from] tidewell_transfer::Crowded),
 }

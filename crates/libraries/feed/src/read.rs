@@ -118,6 +118,11 @@ impl Place {
         self.part.is_none() && self.position == position
     }
 
+    /// The commit of which only a part has been read.
+    pub fn unfinished_commit(&self) -> Option<Position> {
+        self.part.as_ref().is_some_and(|part| !part.is_snapshot).then_some(self.position)
+    }
+
     pub fn is_in_snapshot(&self) -> bool {
         self.part.as_ref().is_some_and(|part| part.is_snapshot)
     }

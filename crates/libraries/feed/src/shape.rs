@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewell_core::Timestamp;
+use tidewell_core::{Position, Timestamp};
 use tidewell_sql_text::{quoted, tokens};
 use tidewell_transfer::{confine, is_abandoned};
 
 use crate::filter::{Condition, Filter, scratch};
 use crate::history::Error;
 use crate::json::PLAIN_INTEGER_MAX;
-use crate::rows::{RowChange, Rows};
+use crate::rows::Rows;
 use crate::table::{Column, Row, Table};
 use crate::value::{Value, escaped_bytes};
 
@@ -27,6 +27,10 @@ const CHEAP_WORK_MAX: usize = 1 << 27;
 const MEMORY_BYTES_MAX: u64 = 64 << 20;
 /// A value that isn't plain text is held as a text, and as JSON, whose buffer is copied as it grows.
 const COPIES_OF_A_VALUE: usize = 3;
+/// The schema is sent as a header. Beside the others, this much fits in the 4 KiB that nginx takes by default.
+const USUAL_SCHEMA_BYTES_MAX: usize = 2 << 10;
+/// The same for the 16 KiB of Node.js.
+const SCHEMA_BYTES_MAX: usize = 14 << 10;
 
 /// Some rows and columns of a table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,8 +57,10 @@ pub struct Shape {
 pub struct Messages<T = Vec<u8>> {
     /// The time of the first change to a row that the token opens, even if the client's filter leaves that out or fails on it.
     pub first_at: Option<Timestamp>,
-    /// With commas between.
+    /// Each has a comma after it. A transaction's deletions come before its other messages.
     pub json: Result<T, Error>,
+    /// The byte at which the last transaction's deletions end, and where any more of them belong.
+    pub deletions_end: usize,
     /// The columns' types, in JSON that has only ASCII.
     pub schema: String,
 }
@@ -87,10 +93,19 @@ impl Extent {
         };
         let (message, old) =
             (after.or(before).map_or(0, &mut bytes_of), after.and(before).map_or(0, bytes_of));
-        // A row that leaves a shape is sent as it was.
-        self.messages += message.max(old);
-        self.old_values += message.min(old);
+        if after.is_some_and(|row| is_known_by_values(table, row)) {
+            self.messages += message + old;
+        } else {
+            // A row that leaves a shape is sent as it was.
+            self.messages += message.max(old);
+            self.old_values += message.min(old);
+        }
     }
+}
+
+/// Without a key in its columns, a client may know a row only by all of them. So any change makes it another row.
+fn is_known_by_values(table: &Table, row: &Row<'_>) -> bool {
+    table.rowid_as_key(row).is_some()
 }
 
 /// Names that may each be in quotes, with a separator between them.
@@ -145,20 +160,16 @@ impl Shape {
 
     /// It blocks.
     pub fn messages(&self, rows: &Rows) -> Messages {
-        let (mut first_at, mut schema) = (None, String::new());
+        let mut messages =
+            Messages { first_at: None, json: Ok(Vec::new()), deletions_end: 0, schema: String::new() };
         // SQLite holds a row a few times over.
         let bytes_max = MEMORY_BYTES_MAX + 4 * rows.bytes as u64;
-        let json = confine(bytes_max, || self.write(rows, &mut first_at, &mut schema));
-        let json = json.unwrap_or_else(|crowded| Err(crowded.into()));
-        Messages { first_at, json, schema }
+        let json = confine(bytes_max, || self.write(rows, &mut messages));
+        Messages { json: json.unwrap_or_else(|crowded| Err(crowded.into())), ..messages }
     }
 
-    fn write(
-        &self,
-        rows: &Rows,
-        first_at: &mut Option<Timestamp>,
-        schema: &mut String,
-    ) -> Result<Vec<u8>, Error> {
+    /// Gives the JSON, and fills in the rest of the messages.
+    fn write(&self, rows: &Rows, messages: &mut Messages) -> Result<Vec<u8>, Error> {
         let table = rows.table.as_deref().ok_or_else(|| {
             Error::Shape(format!(
                 "there is no table {:?}, and a view or a virtual table has no shape",
@@ -168,7 +179,7 @@ impl Shape {
         let (all, deadline) = (Vec::from_iter(0..table.columns.len()), Instant::now() + TIME_MAX);
         let allowed = self.allowed.columns_among(table, &all)?;
         let columns = self.asked.columns_among(table, &allowed)?;
-        *schema = schema_of(table, &columns);
+        messages.schema = schema_of(table, &columns)?;
         let open = |selection: &Selection, visible| {
             selection.filter.as_ref().map(|_| scratch(table, visible, rows.conventions, deadline))
         };
@@ -184,19 +195,33 @@ impl Shape {
         // What stays unused is never touched.
         let json = Vec::with_capacity(self.json_bytes_max(rows));
         let mut writer = Writer { json, table, columns, prefix, has_whole_rows: self.has_whole_rows };
-        for change in &rows.changes {
-            if is_abandoned() {
-                break;
-            }
-            let mut pair = change.rows.each_ref().map(Option::as_ref);
-            for (number, filter) in filters.iter_mut().enumerate() {
-                let narrowed = filter.as_mut().map_or(Ok(()), |filter| narrow(&mut pair, filter));
-                if number == 0 && pair.iter().any(Option::is_some) {
-                    first_at.get_or_insert(change.committed_at);
+        for transaction in rows.changes.chunk_by(|a, b| a.position == b.position) {
+            // A snapshot's rows belong to no transaction.
+            let position = Some(transaction[0].position).filter(|it| rows.snapshot != Some(*it));
+            // What a client knows a row by may have been another row's, so it is freed first.
+            let mut arrivals = Vec::new();
+            for change in transaction.iter().take_while(|_| !is_abandoned()) {
+                let mut pair = change.rows.each_ref().map(Option::as_ref);
+                for (number, filter) in filters.iter_mut().enumerate() {
+                    let narrowed = filter.as_mut().map_or(Ok(()), |filter| narrow(&mut pair, filter));
+                    if number == 0 && pair.iter().any(Option::is_some) {
+                        messages.first_at.get_or_insert(change.committed_at);
+                    }
+                    narrowed.map_err(|error| if position.is_some() { Error::PastRow } else { error })?;
                 }
-                narrowed?;
+                match pair {
+                    [Some(before), Some(after)] if writer.shows_alike(before, after) => {}
+                    [Some(before), after] if after.is_none() || is_known_by_values(table, before) => {
+                        writer.message("delete", before, Some(before), position);
+                        arrivals.extend(after.map(|after| (after, None)));
+                    }
+                    [before, after] => arrivals.extend(after.map(|after| (after, before))),
+                }
             }
-            writer.change(change, pair, rows.snapshot == Some(change.position));
+            messages.deletions_end = writer.json.len();
+            for (row, before) in arrivals {
+                writer.message(if before.is_some() { "update" } else { "insert" }, row, before, position);
+            }
         }
         Ok(writer.json)
     }
@@ -216,14 +241,32 @@ fn is_text(column: &Column) -> bool {
     column.affinity == "TEXT"
 }
 
-fn schema_of(table: &Table, columns: &[usize]) -> String {
+/// A client passes on the values of a column that it doesn't know as texts, so a wide table's can be left out.
+fn schema_of(table: &Table, columns: &[usize]) -> Result<String, Error> {
+    let whole = describe(table, columns.iter());
+    if whole.len() <= USUAL_SCHEMA_BYTES_MAX {
+        return Ok(whole);
+    }
+    let needed =
+        describe(table, columns.iter().filter(|it| !is_text(&table.columns[**it]) || table.key.contains(it)));
+    if needed.len() > SCHEMA_BYTES_MAX {
+        return Err(Error::Shape(format!(
+            "the shape's columns take {} bytes in the header electric-schema, which may have {SCHEMA_BYTES_MAX}: \
+             choose fewer with `columns`",
+            needed.len()
+        )));
+    }
+    Ok(needed)
+}
+
+fn describe<'a>(table: &Table, columns: impl Iterator<Item = &'a usize>) -> String {
     let describe = |&number: &usize| {
         let column = &table.columns[number];
         let mut about = json!({"type": if is_text(column) { "text" } else { "json" }});
         table.key.iter().position(|it| *it == number).inspect(|index| about["pk_index"] = (*index).into());
         (column.name.clone(), about)
     };
-    let text = serde_json::Value::from_iter(columns.iter().map(describe)).to_string();
+    let text = serde_json::Value::from_iter(columns.map(describe)).to_string();
     let escape = |unit: u16| match char::from_u32(unit.into()) {
         Some(plain @ ' '..='~') => plain.to_string(),
         _ => format!("\\u{unit:04x}"),
@@ -264,35 +307,37 @@ impl Writer<'_> {
         serde_json::to_writer(&mut self.json, &value).expect("it is written to memory");
     }
 
-    /// The rows are those before and after the change, each if it is in the shape.
-    fn change(&mut self, change: &RowChange, [before, after]: [Option<&Row<'_>>; 2], is_in_snapshot: bool) {
-        let Some(row) = after.or(before) else { return };
+    fn shows_alike(&self, a: &Row<'_>, b: &Row<'_>) -> bool {
+        self.columns.iter().all(|&column| a.values[column] == b.values[column])
+    }
+
+    /// `before` is the row as the client has it.
+    fn message(
+        &mut self,
+        operation: &str,
+        row: &Row<'_>,
+        before: Option<&Row<'_>>,
+        position: Option<Position>,
+    ) {
         let differs =
             |column: usize| before.is_some_and(|before| before.values[column] != row.values[column]);
-        let operation = match (before, after) {
-            (None, _) => "insert",
-            (_, None) => "delete",
-            _ if self.columns.iter().any(|&it| differs(it)) => "update",
-            _ => return,
-        };
-        let (table, position) = (self.table, change.position.0);
-        self.json.extend(if self.json.is_empty() { &b"{\"key\":"[..] } else { b",{\"key\":" });
+        let table = self.table;
+        self.json.extend(br#"{"key":"#);
         self.plain(self.key(row));
-        // Without a key in its columns, a client knows a row only by all of them.
-        let is_whole = self.has_whole_rows || before.is_none() || table.rowid_as_key(row).is_some();
+        let is_whole = self.has_whole_rows || before.is_none() || is_known_by_values(table, row);
         self.object("value", row, |column| is_whole || table.key.contains(&column) || differs(column));
-        if let Some(before) = before.filter(|_| self.has_whole_rows && after.is_some()) {
+        if let Some(before) = before.filter(|_| self.has_whole_rows && operation == "update") {
             self.object("old_value", before, differs);
         }
         self.json.extend(br#","headers":{"operation":"#);
         self.plain(operation);
         self.json.extend(br#","relation":"#);
         self.plain(["public", &table.name]);
-        if !is_in_snapshot {
+        if let Some(Position(position)) = position {
             write!(self.json, r#","lsn":"{position}","txids":[{position}]"#)
                 .expect("it is written to memory");
         }
-        self.json.extend(b"}}");
+        self.json.extend(b"}},");
     }
 
     /// It differs for any two rows, so it marks a value that another kind of value could be written like.

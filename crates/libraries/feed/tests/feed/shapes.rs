@@ -17,7 +17,8 @@ async fn ids_in_shape(host: &Host, filter: &str, params: Vec<Value>) -> Result<S
     let shape = Shape { allowed: Selection::default(), asked, has_whole_rows: false };
     let json = shape.messages(&rows).json?;
     assert!(json.len() <= shape.bytes_for(&rows));
-    let messages: Vec<Value> = serde_json::from_slice(&[b"[", &json[..], b"]"].concat()).unwrap();
+    let messages: Vec<Value> =
+        serde_json::from_slice(&[b"[", json.strip_suffix(b",").unwrap_or(&json), b"]"].concat()).unwrap();
     Ok(Vec::from_iter(messages.iter().map(|it| it["value"]["id"].as_str().unwrap())).join(","))
 }
 

@@ -40,6 +40,27 @@ async fn shapes_keep_to_their_tokens_filters_and_protocol() {
     assert_eq!(succeeds(&mut program(&cluster, "protocol.js").await).await.trim(), "ok");
 }
 
+#[tokio::test]
+async fn screens_equal_their_queries_after_each_random_transaction() {
+    let cluster = start(&[]).await;
+    assert_eq!(succeeds(program(&cluster, "equal.js").await.env("SEED", "1")).await.trim(), "ok");
+}
+
+#[tokio::test]
+async fn a_screen_stays_live_through_odd_rows_tables_writes_and_tokens() {
+    let cluster = start(&[]).await;
+    assert_eq!(succeeds(&mut program(&cluster, "live.js").await).await.trim(), "ok");
+}
+
+#[tokio::test]
+async fn the_manuals_warehouse_sums_its_groups_orders() {
+    let (cluster, dir) = (start(&[]).await, tempfile::tempdir().unwrap());
+    assert_eq!(
+        succeeds(program(&cluster, "warehouse.js").await.env("FOLDER", dir.path())).await.trim(),
+        "ok"
+    );
+}
+
 /// The program writes all the while, and asks for each fault in turn.
 #[tokio::test]
 async fn a_shape_a_collection_and_a_warehouse_equal_the_database_after_faults() {

@@ -52,6 +52,8 @@ pub struct Asked {
     pub tables: Option<Arc<[String]>>,
     pub limit: u32,
     pub is_for_shapes: bool,
+    /// The newest position to read.
+    pub to: Position,
 }
 
 #[derive(Clone)]
@@ -72,7 +74,7 @@ pub struct Batch {
 /// An eviction ends the use of what was cached before it.
 type CacheKey = (DatabaseId, Option<Timestamp>);
 type Cache = OnceCell<(Store, Permit)>;
-type Key = (DatabaseId, History, Position, Asked);
+type Key = (DatabaseId, History, Asked);
 
 pub struct Feeds {
     batches: Sharing<Key, OnceCell<Result<Batch>>>,
@@ -89,6 +91,8 @@ pub struct Feeds {
     caches: Sharing<CacheKey, Cache>,
     cache_bytes: Shares,
     leftovers: Leftovers,
+    /// Messages that wait for the rest of their transaction. Nothing waits for this.
+    pub(super) gathered_bytes: Shares,
 }
 
 impl Feeds {
@@ -106,6 +110,7 @@ impl Feeds {
             row_bytes: memory.pool(HELD_BYTES_MAX, 1),
             large_bytes: memory.pool_for_giants(),
             cache_bytes: memory.pool_for_caches(4),
+            gathered_bytes: memory.pool_for_caches(2),
         }
     }
 }
@@ -115,6 +120,7 @@ impl From<Error> for Failure {
         match error {
             Error::Damaged(_) => Self::damaged(error),
             Error::NoSuchPlace | Error::Shape(_) => Self::bad_request(error),
+            Error::PastRow => super::start_afresh(&error.to_string()),
             Error::Crowded(_) => Self::overloaded(error, 5000),
             Error::Schema(_) => Self::conflict("CONFLICT", error),
         }
@@ -123,12 +129,12 @@ impl From<Error> for Failure {
 
 impl Copier {
     pub(super) async fn batch(self: &Arc<Self>, tip: &Arc<Tip>, asked: Asked) -> Result<Batch> {
-        let key = (tip.row.id, tip.row.history(), tip.newest, asked.clone());
+        let key = (tip.row.id, tip.row.history(), asked.clone());
         let (shared, _) = self.copies.feeds.batches.join(key, OnceCell::new);
         let make = || async {
             let (gateway, tip) = (self.clone(), tip.clone());
             let read = tokio::spawn(async move {
-                let (gateway, to, asked) = (&*gateway, tip.newest, &asked);
+                let (gateway, to, asked) = (&*gateway, asked.to, &asked);
                 // A position that has expired is an answer here, and no reason to ask again.
                 let read = |row: Row| async move {
                     match gateway.read_batch(&row, to, asked).await {
@@ -227,8 +233,8 @@ impl Copier {
         Room::require_possible(large_bytes, bytes + rows.1.large.amount())?;
         let (room, shape) = (Room::take(self, [held_bytes, large_bytes], row, bytes).await?, shape.clone());
         let filter = move || {
-            let Messages { first_at, json, schema } = shape.messages(&rows.0);
-            Messages { first_at, json: json.map(|json| room.hold(json)), schema }
+            let Messages { first_at, json, deletions_end, schema } = shape.messages(&rows.0);
+            Messages { first_at, json: json.map(|json| room.hold(json)), deletions_end, schema }
         };
         self.on_thread(row, costly_turn, filter).await
     }

@@ -24,8 +24,8 @@ pub struct Cursor {
     feed: u32,
     /// A digest of the names that were asked for.
     tables: u32,
-    /// A digest of the token that took the snapshot, unless that may read all history. Every later commit came after
-    /// that token, whatever the clocks say, and however roughly the token is dated.
+    /// A digest of the last token that took the snapshot or caught up, unless that may read all history. Every later commit
+    /// came after that token, whatever the clocks say, and however roughly the token is dated.
     follower: Option<[u8; 16]>,
     pub place: Place,
 }
@@ -79,6 +79,12 @@ impl Cursor {
 
     pub fn is_own(&self, puller: Puller<'_>, row: &Row) -> bool {
         self.follower.is_some() && self.follower == digest_of_token(puller, row)
+    }
+
+    /// Makes it this token's own if it stands at the tip, which was found after the token had been shown.
+    pub fn owned_if_at(self, puller: Puller<'_>, Tip { row, newest, .. }: &Tip) -> Self {
+        let follower = self.place.is_at(*newest).then(|| digest_of_token(puller, row)).flatten();
+        Self { follower: follower.or(self.follower), ..self }
     }
 
     /// For a row within whose history it has been found.

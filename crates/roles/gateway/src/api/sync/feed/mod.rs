@@ -8,6 +8,7 @@ mod cursor;
 mod leftovers;
 mod room;
 mod shape;
+mod whole;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +55,18 @@ struct Call {
     /// Read even if the cursor is current.
     needs_schema: bool,
     wait: Duration,
+    /// The wait ends this long after a commit that gives nothing.
+    wait_after_commit: Duration,
+}
+
+/// What one read gives.
+struct Step {
+    /// The elements of a JSON array.
+    elements: Bytes,
+    /// As a shape's [`Messages`] have it.
+    deletions_end: usize,
+    place: Place,
+    schema: Option<String>,
 }
 
 /// What it gets.
@@ -111,7 +124,7 @@ impl Puller<'_> {
         let limit = limit
             .ok_or_else(|| Failure::bad_request(format_args!("limit must be from 1 to {CHANGES_MAX}")))?;
         let (tables, wait) = (table_names(tables), wait_time(wait_ms)?);
-        let call = Call { tables, limit, shape: None, needs_schema: false, wait };
+        let call = Call { tables, limit, shape: None, needs_schema: false, wait, wait_after_commit: wait };
         let Outcome { tip, cursor, elements, .. } = self.read_on(&call, cursor).await?;
         let (position, more) = (serde_json::json!(cursor.place.reached()), !cursor.place.is_at(tip.newest));
         let end =
@@ -122,7 +135,7 @@ impl Puller<'_> {
     /// Reads on from the cursor until something is found, or the call's time is up.
     async fn read_on(self, call: &Call, cursor: Option<String>) -> Result<Outcome> {
         let (tables, began) = (call.tables.as_deref(), Instant::now());
-        let (deadline, mut schema) = (began + call.wait, None);
+        let (mut deadline, mut schema) = (began + call.wait, None);
         let mut tip = Box::pin(self.first_tip()).await?;
         let mut cursor = match cursor {
             Some(text) => Some(Box::pin(Cursor::open(&text, self, &tip, tables)).await?),
@@ -136,16 +149,24 @@ impl Puller<'_> {
                     cursor
                 }
                 _ => {
-                    let (elements, place);
-                    (elements, place, schema) =
-                        Box::pin(self.next_changes(&tip, cursor.as_ref(), call)).await?;
-                    let cursor = Cursor::new(self, &tip.row, tables, cursor, place)?;
+                    let step = Box::pin(self.next_changes(&tip, cursor.as_ref(), call)).await?;
+                    let mut cursor = Cursor::new(self, &tip.row, tables, cursor, step.place)?;
+                    let mut elements = step.elements;
+                    schema = step.schema;
                     if !elements.is_empty() {
-                        return Ok(Outcome { tip, cursor, elements, schema });
+                        let is_split = cursor.place.reached().is_none() && !cursor.place.is_in_snapshot();
+                        if call.shape.is_some() && is_split {
+                            let begun = (elements, step.deletions_end);
+                            elements =
+                                Box::pin(self.finish_transaction(&tip, &mut cursor, call, begun)).await?;
+                        }
+                        return Ok(Outcome { cursor: cursor.owned_if_at(self, &tip), tip, elements, schema });
                     }
+                    deadline = deadline.min(Instant::now() + call.wait_after_commit);
                     cursor
                 }
             };
+            let known = known.owned_if_at(self, &tip);
             let (is_current, now) = (known.place.is_at(tip.newest), Instant::now());
             let time_is_up = now >= deadline && (is_current || now >= began + SEARCH_TIME_MAX);
             if time_is_up || self.gateway.leaving.is_cancelled() {
@@ -183,15 +204,18 @@ impl Puller<'_> {
         }
     }
 
-    /// The next transactions, if this token may have them, the place after them, and a shape's schema.
+    /// The next transactions, if this token may have them.
     async fn next_changes(
         self,
         tip: &Arc<Tip>,
         cursor: Option<&Cursor>,
         Call { tables, limit, shape, needs_schema, .. }: &Call,
-    ) -> Result<(Bytes, Place, Option<String>)> {
-        let from = cursor.map(|it| it.place.clone());
-        let asked = Asked { from, tables: tables.clone(), limit: *limit, is_for_shapes: shape.is_some() };
+    ) -> Result<Step> {
+        let (from, is_for_shapes) = (cursor.map(|it| it.place.clone()), shape.is_some());
+        // A shape's answer must end with a transaction, so a read that finishes one begins no other.
+        let to =
+            from.as_ref().and_then(Place::unfinished_commit).filter(|_| is_for_shapes).unwrap_or(tip.newest);
+        let asked = Asked { from, tables: tables.clone(), limit: *limit, is_for_shapes, to };
         let issued = cursor.filter(|cursor| !cursor.is_own(self, &tip.row)).and(self.issued(&tip.row));
         let snapshot = asked.from.as_ref().filter(|place| place.is_in_snapshot()).map(|place| place.position);
         if let Some(position) = snapshot.filter(|_| issued.is_some())
@@ -204,18 +228,18 @@ impl Puller<'_> {
             OUTSIDE_HISTORY => super::update::overtaken(),
             _ => failure,
         })?;
-        let (first_at, elements, schema) = match batch.content {
-            Content::Transactions(json, first_at) => (first_at, Ok(json), None),
+        let (first_at, elements, deletions_end, schema) = match batch.content {
+            Content::Transactions(json, first_at) => (first_at, Ok(json), 0, None),
             Content::Rows(rows) if rows.0.is_redefined => {
                 return Err(start_afresh("the table's columns have changed"));
             }
-            Content::Rows(rows) if rows.0.is_empty() && !needs_schema => (None, Ok(Bytes::new()), None),
+            Content::Rows(rows) if rows.0.is_empty() && !needs_schema => (None, Ok(Bytes::new()), 0, None),
             Content::Rows(rows) => {
                 let shape = shape.as_ref().expect("rows are read for shapes");
                 self.till.count_rows(rows.0.count());
-                let Messages { first_at, json, schema } =
+                let Messages { first_at, json, deletions_end, schema } =
                     self.gateway.filter(&batch.row, shape, rows).await?;
-                (first_at, json, Some(schema))
+                (first_at, json, deletions_end, Some(schema))
             }
         };
         self.gateway.require_readable(self.grant, &batch.row).await?;
@@ -223,7 +247,7 @@ impl Puller<'_> {
         if snapshot.is_none() && first_at.zip(issued).is_some_and(|(first, issued)| first < issued) {
             return Err(older_than_token());
         }
-        Ok((elements?, batch.place, schema))
+        Ok(Step { elements: elements?, deletions_end, place: batch.place, schema })
     }
 }
 

@@ -21,6 +21,8 @@ use crate::failure::{Failure, Result};
 
 /// Electric's own, which the clients' time-out allows for.
 const WAIT: Duration = Duration::from_secs(20);
+/// TanStack DB waits 5 s to hear of a write's position, even if the write has changed nothing in the shape.
+const WAIT_AFTER_COMMIT: Duration = Duration::from_secs(2);
 
 /// What `electric-offset` carries: a position, `_`, a digit for the flag, and two for each character of the cursor.
 struct Offset {
@@ -159,24 +161,23 @@ impl Puller<'_> {
             shape: Some(request.shape.clone()),
             needs_schema: !request.is_live,
             wait: if may_wait { WAIT } else { Duration::ZERO },
+            wait_after_commit: WAIT_AFTER_COMMIT,
         };
-        let Outcome { tip, cursor, elements, schema } =
+        let Outcome { tip, cursor, mut elements, schema } =
             self.read_on(&call, offset.map(|it| it.cursor)).await?;
         let (position, is_settled) = (cursor.place.position.0, cursor.place.is_at(tip.newest));
-        let mut controls = Vec::new();
-        if is_settled && !may_wait {
+        let end = if is_settled {
             // TanStack DB learns from this that a write of its own is in what it has.
             let next = (position + 1).to_string();
-            controls.push(json!({"control": "snapshot-end", "xmin": next, "xmax": next, "xip_list": []}));
-        }
-        controls.extend(
-            is_settled
-                .then(|| json!({"control": "up-to-date", "global_last_seen_lsn": position.to_string()})),
-        );
-        let controls = Vec::from_iter(controls.iter().map(|it| json!({"headers": it}).to_string())).join(",");
-        let comma = if elements.is_empty() || controls.is_empty() { "" } else { "," };
-        let mut response =
-            answer(&tip, [Bytes::from_static(b"["), elements, format!("{comma}{controls}]").into()]);
+            let seen = json!({"control": "snapshot-end", "xmin": next, "xmax": next, "xip_list": []});
+            let current = json!({"control": "up-to-date", "global_last_seen_lsn": position.to_string()});
+            format!(r#"{{"headers":{seen}}},{{"headers":{current}}}]"#).into()
+        } else {
+            // The last message loses its comma.
+            elements.truncate(elements.len().saturating_sub(1));
+            Bytes::from_static(b"]")
+        };
+        let mut response = answer(&tip, [Bytes::from_static(b"["), elements, end]);
         let headers = [
             ("electric-handle", Some(handle)),
             (
