@@ -56,7 +56,8 @@ impl Target {
 
     pub fn connect(&self) -> Result<Client> {
         let token = variable(TOKEN_VARIABLE);
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIME);
+        // A gateway gives HTTP/2 a small window, which would slow an import from far away.
+        let mut http = reqwest::Client::builder().http1_only().connect_timeout(CONNECT_TIME);
         let (url, token) = match self.local_dir()? {
             Some(dir) => {
                 let Manifest { url, admin_token, .. } = Manifest::load(&dir)?;

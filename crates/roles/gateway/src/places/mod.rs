@@ -16,12 +16,14 @@ use std::sync::{Arc, Weak};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tidewell_core::TeamId;
 use tidewell_node::metrics::Gauge;
 use tidewell_shares::{Permit, Shares};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
 use tokio::time::timeout;
 
 use crate::failure::{Failure, Result};
@@ -120,6 +122,11 @@ impl Places {
 }
 
 impl Place {
+    /// One more for the same client, if one is free now. It starts as a stranger's.
+    pub fn another(&self) -> Option<Arc<Self>> {
+        unconstrained(self.places.admit(self.origin.clone())).now_or_never()
+    }
+
     /// Counts the connection as the grant's, if its tenant's share allows.
     pub(crate) fn claim(&self, grant: &Grant) -> Result<()> {
         let (places, tenant) = (&*self.places, grant.tenant());

@@ -57,7 +57,7 @@ impl Files {
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(present.clone());
-        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        config.alpn_protocols = vec![super::http2::PROTOCOL.to_vec(), b"http/1.1".to_vec()];
         tokio::spawn(async move {
             loop {
                 tokio::time::sleep(READ_EVERY).await;

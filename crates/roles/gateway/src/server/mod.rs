@@ -3,6 +3,7 @@
 mod certificate;
 mod direct;
 mod endpoints;
+mod http2;
 mod loan;
 mod plain;
 mod polls;
@@ -129,7 +130,10 @@ impl Site {
         // Boxed, so that a plain connection's task doesn't carry room for TLS.
         Box::pin(async {
             if let Ok(Ok(socket)) = timeout(stall_time, tls.accept(socket)).await {
-                self.serve(socket, &place).await;
+                match socket.get_ref().1.alpn_protocol() {
+                    Some(http2::PROTOCOL) => Box::pin(self.serve_http2(socket, &place)).await,
+                    _ => self.serve(socket, &place).await,
+                };
             }
         })
         .await;

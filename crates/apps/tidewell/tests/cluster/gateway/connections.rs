@@ -1,5 +1,7 @@
 //! Browsers, TLS, and clients that are slow or send too much.
 
+use std::path::{Path, PathBuf};
+
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,17 +30,23 @@ async fn a_page_of_any_origin_can_call_and_read_failures() {
     }
 }
 
+/// Makes the folder. Gives a new certificate, its file, and its key's.
+pub fn write_certificate(folder: &Path, host: &str) -> (rcgen::Certificate, PathBuf, PathBuf) {
+    let identity = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    std::fs::create_dir(folder).unwrap();
+    let (cert, key) = (folder.join("cert.pem"), folder.join("key.pem"));
+    std::fs::write(&cert, identity.cert.pem()).unwrap();
+    std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    (identity.cert, cert, key)
+}
+
 #[tokio::test]
 async fn it_serves_tls_with_a_given_certificate_and_follows_its_renewal() {
     let cluster = start(&["--gateways", "2"]).await;
     let (api, node) = (cluster.api(), cluster.node("gateway-2"));
     api.create("shop").await;
-    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let folder = cluster.dir().join("tls");
-    std::fs::create_dir(&folder).unwrap();
-    let (cert, key) = (folder.join("cert.pem"), folder.join("key.pem"));
-    std::fs::write(&cert, identity.cert.pem()).unwrap();
-    std::fs::write(&key, identity.signing_key.serialize_pem()).unwrap();
+    let (identity, cert, key) = write_certificate(&folder, "127.0.0.1");
     cluster.kill(&node.name).await;
     let arguments: Vec<_> = node.command[1..].iter().map(String::as_str).collect();
     let gateway = |key| {
@@ -49,7 +57,7 @@ async fn it_serves_tls_with_a_given_certificate_and_follows_its_renewal() {
     crate::fails(&mut gateway(&cert), "private key").await;
     let _running = gateway(&key).stderr(std::process::Stdio::null()).spawn().unwrap();
 
-    let trusted = [reqwest::Certificate::from_der(identity.cert.der()).unwrap()];
+    let trusted = [reqwest::Certificate::from_der(identity.der()).unwrap()];
     let client = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build().unwrap();
     let query = |scheme| {
         let request = client.post(format!("{scheme}://{}/db/shop/v2/pipeline", node.address));

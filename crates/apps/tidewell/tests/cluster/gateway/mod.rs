@@ -10,6 +10,7 @@ mod console_changes;
 mod crashes;
 mod fail_over;
 mod history;
+mod http2;
 mod lost;
 mod mistakes;
 mod operations;
