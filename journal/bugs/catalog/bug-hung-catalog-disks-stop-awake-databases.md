@@ -13,3 +13,4 @@ The tester's first idea was to refuse reads too. That leaves the first two secon
 **Cost.** A lone suspend costs one more Raft entry, which isn't backed up. A busy catalog adds none.
 
 **Tests.** The scenes `catalog_outages::a_database_outlasts_the_followers_hung_disks` and the two after it, and the episode `hung-catalog-disks`.
+The scene with full disks passes without the fix too.

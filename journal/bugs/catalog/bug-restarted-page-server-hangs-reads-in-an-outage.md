@@ -11,3 +11,4 @@ Carrying the addresses in the call would also serve a lone server on an empty fo
 The tester also saw one server take 12 of 13 guests. The order of servers came from a hash that mixes poorly, and now comes from SipHash.
 
 **Tests.** The scene `catalog_outages::a_lone_page_server_that_restarts_in_the_outage_reads_the_log` and the two after it, the episode `restarts-in-outages`, and `a_lost_servers_databases_spread_evenly`.
+The scene with an empty disk, and two seeds of the episode, pass without the fix too.

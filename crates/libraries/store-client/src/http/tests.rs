@@ -186,8 +186,10 @@ async fn a_call_of_any_kind_leaves_a_dead_connection_behind() {
                 let is_closed = timeout(Duration::from_millis(50), last.read_to_end(&mut Vec::new())).await;
                 assert!(is_closed.is_err(), "the call has waited out its patience");
             }
-            let text = "HTTP/1.1 206 OK\r\ncontent-range: bytes 0-0/1\r\ncontent-length: 1\r\n\
-                        etag: \"d41d8cd98f00b204e9800998ecf8427e\"\r\n\r\nx";
+            let text = match dead.len() {
+                ..2 => "HTTP/1.1 206 OK\r\ncontent-range: bytes 0-0/1\r\ncontent-length: 1\r\n\r\nx",
+                _ => "HTTP/1.1 200 OK\r\netag: d41d8cd98f00b204e9800998ecf8427e\r\ncontent-length: 0\r\n\r\n",
+            };
             answer(&mut socket, [text.as_bytes()], Duration::ZERO).await;
             dead.push(socket);
         }

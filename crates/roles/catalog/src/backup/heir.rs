@@ -31,17 +31,20 @@ pub async fn claim_store(member: &Member, table: &impl Table) {
     // A catalog that rebuilds itself has [seen](crate::identity) by now that its own disks are no copies.
     let has_stayed = member.behind.era().is_some()
         || members.any(|node| member.node.args.catalog.contains(&node.info.address));
-    let is_heirs = |caller: &NodeInfo| {
-        known.iter().filter(|node| node.info.disk == caller.disk).any(|node| match caller.role {
-            // The stand-in holds the bucket. Where it was, it serves a drill as well as the cluster.
-            Role::Store => node.info.address != caller.address,
-            _ => has_stayed || node.info.address == caller.address,
+    let is_heir = |callers: &[NodeInfo]| {
+        // The stand-in holds the bucket. Where it was, it serves a drill as well as the cluster.
+        let (stand_ins, others): (Vec<_>, Vec<_>) = callers.iter().partition(|it| it.role == Role::Store);
+        let has_bucket_moved =
+            stand_ins.iter().any(|it| known.iter().all(|node| node.info.address != it.address));
+        others.iter().any(|caller| {
+            let mut records = known.iter().filter(|node| node.info.disk == caller.disk);
+            records.any(|node| has_stayed || has_bucket_moved || node.info.address == caller.address)
         })
     };
     let mut since = Instant::now();
     loop {
         let callers = member.callers.of(cluster);
-        if known.is_empty() || member.takes_over_store() || callers.iter().any(is_heirs) {
+        if known.is_empty() || member.takes_over_store() || is_heir(&callers) {
             break;
         }
         if since.elapsed() > PATIENCE {
