@@ -66,7 +66,7 @@ pub(crate) fn is_capped(terms: &Terms) -> bool {
     terms.is_blocked || terms.monthly.is_set()
 }
 
-pub(crate) fn halt_of(Tab { terms, spent, .. }: &Tab) -> Option<Halt> {
+pub fn halt_of(Tab { terms, spent, .. }: &Tab) -> Option<Halt> {
     terms.is_blocked.then_some(Halt::Blocked).or_else(|| terms.monthly.reached(*spent).map(Halt::TeamSpent))
 }
 
