@@ -10,6 +10,8 @@ An independent tester found it. A team with 30,000 awake databases used up its b
 
 **Cost.** During a pass, the shares of a team with over 128 awake databases can add up to more than is left. If the catalog goes down just then, the rows that weren't reached keep their older shares.
 
+**Measured.** Each is one run of a debug build, with 30,000 databases on three cores of a loaded machine. The leader stayed in all. Another team's slowest suspend and wake took 2.8 s with renewals at full speed, 2.5 s once those of shares rested between ops, and 1.4 s under a budget that wasn't reached. The aim of 2 s is thus not shown. The pass for the halt, which doesn't rest, is the next suspect.
+
 **Not chosen.** Sending the share and the halt on a lease for each team would edit no rows, but needs a second path to computes and gateways beside the rows, which 0.4.0 reads.
 
 **Also.** The number of each gateway run's last report was kept for ever. It now has a time, and each new run drops those of up to 64 others that are 30 days old. A report that is repeated after 30 days without an answer would count twice.

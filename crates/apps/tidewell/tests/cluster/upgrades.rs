@@ -164,10 +164,10 @@ async fn no_definition_takes_a_new_function_until_the_upgrade_is_final() {
     assert!(format!("{refusal:?}").contains("rand() until"), "{refusal:?}");
 
     for name in roles.iter().flat_map(|role| cluster.names(role)).collect::<Vec<_>>() {
-        cluster.restart_with(&name, &["--newest-version=9"]).await;
+        cluster.restart_with(&name, &[&format!("--newest-version={OLD}")]).await;
     }
     let finalize = async || api.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
-    eventually("it is final", async || finalize().await["cluster_version"] == 9).await;
+    eventually("it is final", async || finalize().await["cluster_version"] == OLD).await;
     for definition in definitions {
         eventually("it is taken", async || database.script(definition).await.is_ok()).await;
     }
