@@ -142,6 +142,7 @@ class Connection:
 
     def commit(self) -> None:
         with self._turn():
+            self._check_task()
             if self.in_transaction:
                 self._stream.commit()
 
@@ -151,7 +152,7 @@ class Connection:
             if blocks and not blocks[0].thread.is_alive():
                 self._blocks.give_up(_THREAD_ENDED)
             # The caller may be another request, and the block must not commit its rest without its start.
-            elif blocks and self.in_transaction and not blocks[0].holder.encloses(sys._getframe()):
+            elif blocks and self.in_transaction and not blocks[0].encloses(sys._getframe()):
                 blocks[0].failure = "rollback() was called from outside it"
             self._stream.rollback()
 
@@ -167,7 +168,7 @@ class Connection:
         caller = sys._getframe(1)
         with self._turn(enters=True):
             last = self._blocks.open[-1] if self._blocks.open else None
-            if last and not (last.thread is threading.current_thread() and last.holder.encloses(caller)):
+            if last and not (last.thread is threading.current_thread() and last.encloses(caller)):
                 raise sqlite3.ProgrammingError(
                     "this connection has an open `with` block that this one isn't inside, such as that of another "
                     "request, task or generator. Give each a connection of its own"
@@ -250,6 +251,13 @@ class Connection:
     def _check_open(self) -> None:
         if self._why_closed is not None:
             raise sqlite3.ProgrammingError(self._why_closed)
+
+    def _check_task(self) -> None:
+        """Due before a write, which the open block could undo, and before a commit, which would split that block."""
+        if any(it.is_another_tasks() for it in self._blocks.open):
+            raise sqlite3.ProgrammingError(
+                "another task has an open `with` block on this connection. Give each a connection of its own"
+            )
 
     def _rival(self, enters: bool) -> threading.Thread | None:
         """Even if threads share transactions, a block must not become a savepoint that another thread can undo."""
@@ -340,6 +348,8 @@ class Connection:
             if self.in_transaction and _sql.is_whole_rollback(sql):
                 self.rollback()
                 return verb, _NO_RESULT
+            if verb != "SELECT":
+                self._check_task()
             self._pay_keys()
             if verb == "SELECT" and not (self.in_transaction or self._begins_at_any_statement()):
                 return verb, self._stream.query(encoded)
@@ -358,6 +368,7 @@ class Connection:
         if _sql.verb(sql) not in _sql.WRITES:
             raise sqlite3.ProgrammingError("executemany() can only execute DML statements.")
         with self._turn(), nullcontext() if self.in_transaction or self._begin_before(sql) else self:
+            self._check_task()
             many, outer, iterator = Many(sql, partial(self._send, sql)), self._many, iter(rows)
             self._many = many
             try:
@@ -375,6 +386,7 @@ class Connection:
 
     def _execute_script(self, sql: str) -> None:
         with self._turn():
+            self._check_task()
             # `sqlite3` commits first, but that would split a block.
             if self._autocommit is None and not self._begins_at_any_statement():
                 self.commit()

@@ -25,7 +25,7 @@ Outside a block or a retried function, the driver sends `BEGIN` only where `sqli
 A frame is kept as its id and code, since a reference would keep a dropped generator from being closed.
 The refused block could have waited instead. But in an event loop, or a pool of one thread, it would wait for itself.
 
-**Left as in `sqlite3`.** A statement outside any block of its own joins the block that its thread has open. Checking each statement's stack would refuse FastAPI's endpoints, which run apart from their dependency's block.
+**Left as in `sqlite3`.** A statement outside any block of its own joins the block that its thread has open. Checking each statement's stack would refuse FastAPI's endpoints, which run apart from their dependency's block. A tester later [closed that for coroutines](../../bugs/clients/bug-another-task-writes-in-a-python-block.md), and [widened a block to its task](../../bugs/clients/bug-python-refuses-a-block-inside-its-own.md).
 
 ## `PRAGMA foreign_keys`
 

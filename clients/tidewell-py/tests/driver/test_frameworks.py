@@ -133,6 +133,25 @@ def manage(tmp_path, database, *arguments):
     return subprocess.run(command, check=False, cwd=tmp_path, capture_output=True, text=True)
 
 
+def test_djangos_schema_editor_runs_in_a_transaction_only_with_keys_off(place, db):
+    program = """
+import sys, django
+from django.conf import settings
+from django.db import NotSupportedError, connection, transaction
+settings.configure(DATABASES={"default": {"ENGINE": "tidewell.django", "NAME": sys.argv[1], "PASSWORD": sys.argv[2]}})
+django.setup()
+for table in "refused", "made":
+    try:
+        with transaction.atomic(), connection.schema_editor() as editor:
+            editor.execute(f"CREATE TABLE {table} (n)")
+    except NotSupportedError:
+        connection.disable_constraint_checking()
+assert connection.cursor().execute("PRAGMA foreign_keys").fetchone() == (1,)
+"""
+    subprocess.run([sys.executable, "-B", "-c", program, *place], check=True)
+    assert db.execute("SELECT name FROM sqlite_schema WHERE name IN ('made', 'refused')").fetchall() == [("made",)]
+
+
 def test_djangos_tests_leave_the_real_database_alone(tmp_path, cluster, place, db):
     real = {"ENGINE": "tidewell.django", "NAME": place[0], "PASSWORD": place[1]}
     assert manage(tmp_path, real, "migrate").returncode == 0

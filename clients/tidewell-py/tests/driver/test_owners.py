@@ -9,7 +9,7 @@ import os
 import random
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, closing, contextmanager, suppress
 from itertools import count
 
 import pytest
@@ -186,6 +186,92 @@ def test_the_confirmed_blocks_are_stored_and_no_others(place, db, seed):
             program.request(drawn=(n := next(program.numbers), False))
             assert n in program.confirmed, f"a block was refused after {scene}"
             check(db, program.confirmed)
+
+
+@pytest.mark.parametrize("autocommit", [None, True])
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_another_task_neither_writes_in_a_block_nor_commits_it(place, stored, autocommit, is_wrapped):
+    db = tidewell.connect(*place, autocommit=autocommit)
+
+    async def add(n):
+        db.execute(ADD, [n])
+
+    async def request(n, fails):
+        with suppress(Declined), dependency(db) if is_wrapped else db:
+            db.execute(ADD, [n])
+            await asyncio.create_task(add(n + 1))
+            if fails:
+                raise Declined
+
+    async def bystander():
+        assert db.execute("SELECT 1").fetchall() == [(1,)]
+        for call, *arguments in [
+            (db.execute, ADD, [0]),
+            (db.executemany, ADD, [[0]]),
+            (db.executescript, "INSERT INTO t VALUES (0)"),
+            (db.execute, "COMMIT"),
+            (db.commit,),
+        ]:
+            with pytest.raises(sqlite3.ProgrammingError, match="another task"):
+                call(*arguments)
+
+    async def main():
+        await asyncio.gather(request(1, True), bystander())
+        await asyncio.gather(request(3, False), bystander())
+
+    asyncio.run(main())
+    assert stored() == [3, 4]
+
+
+def test_a_task_is_inside_the_block_of_its_own_dependency(db, stored):
+    """FastAPI enters a dependency in a call that has returned before the endpoint runs."""
+
+    async def solve(stack):
+        await stack.enter_async_context(asynccontextmanager(provide)())
+
+    async def provide():
+        with db:
+            yield
+
+    async def endpoint():
+        db.execute(ADD, [1])
+        db.rollback()
+        with db:
+            db.execute(ADD, [2])
+        with suppress(Declined), db:
+            db.execute(ADD, [3])
+            raise Declined
+
+    async def main():
+        async with AsyncExitStack() as stack:
+            await solve(stack)
+            await endpoint()
+            with pytest.raises(sqlite3.ProgrammingError, match="isn't inside"):
+                await asyncio.create_task(solve(AsyncExitStack()))
+
+    asyncio.run(main())
+    assert stored() == [2]
+
+
+def test_a_block_is_held_past_the_helpers_of_a_context_manager(db, stored):
+    class Work:
+        def __enter__(self):
+            self.begin()
+
+        def begin(self):
+            self.stack = ExitStack()
+            self.stack.enter_context(db)
+
+        def __exit__(self, *failure):
+            return self.stack.__exit__(*failure)
+
+    with Work(), Work():
+        with db:
+            db.execute(ADD, [1])
+        with suppress(Declined), Work():
+            db.execute(ADD, [2])
+            raise Declined
+    assert stored() == [1]
 
 
 class Tasks:

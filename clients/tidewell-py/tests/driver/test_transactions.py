@@ -61,6 +61,14 @@ def test_a_pragma_holds_or_raises(db, stored, sql):
     assert (keys(), stored()) == (0, [])
 
 
+def test_a_script_outside_a_block_turns_keys_off_and_on_again(db):
+    db.execute("CREATE TABLE c (n REFERENCES t (n) ON DELETE CASCADE)")
+    db.execute(ADD, [1])
+    db.execute("INSERT INTO c VALUES (1)")
+    db.executescript("PRAGMA foreign_keys = OFF; DELETE FROM t; PRAGMA foreign_keys = ON")
+    assert db.execute("SELECT n, foreign_keys FROM c, pragma_foreign_keys").fetchall() == [(1, 1)]
+
+
 def test_a_write_that_does_not_compile_leaves_all_as_it_was(db):
     db.execute("SELECT * FROM t")
     db.execute("PRAGMA defer_foreign_keys = ON")

@@ -96,7 +96,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def disable_constraint_checking(self) -> bool:
         """Django would send the PRAGMA to learn whether it holds, and the driver refuses one that doesn't."""
         is_inside = not self.is_in_memory_db() and self.connection is not None and self.connection.in_transaction
-        return not is_inside and bool(super().disable_constraint_checking())
+        with self.wrap_database_errors:
+            stay_on = is_inside and self.connection._stream.is_on("foreign_keys")
+        return not stay_on and bool(super().disable_constraint_checking())
 
     def is_usable(self) -> bool:
         try:
