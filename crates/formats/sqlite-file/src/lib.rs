@@ -16,7 +16,8 @@ pub use digits::Digits;
 pub use interior::{INDEX_LEAF, Interior, TABLE_INTERIOR, TABLE_LEAF, TREE_SHAPE};
 pub use leaf::{IndexLeaf, build_tree_page};
 pub use parsed_header::{
-    HEADER_BYTES, Header, Invalid, MAGIC, empty_database, normalize, note_reader, take_reader,
+    HEADER_BYTES, Header, Invalid, MAGIC, empty_database, normalize, note_export, note_reader,
+    take_export_note, take_reader,
 };
 pub use record::{KeyPart, fields, key_parts};
 pub use tree_page::{Cell, Layout, Payload, TreePage, index_local_bytes_max};

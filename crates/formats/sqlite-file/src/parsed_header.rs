@@ -14,6 +14,9 @@ const USABLE_BYTES_MIN: usize = 480;
 /// Among the bytes that SQLite reserves: [`READER_TAG`], the file's change counter, and a version.
 const READER_NOTE: Range<usize> = 76..88;
 const READER_TAG: [u8; 4] = *b"TWrv";
+/// Also among them: [`EXPORT_TAG`] XOR the file's change counter, so that any later write makes it void.
+const EXPORT_NOTE: Range<usize> = 72..76;
+const EXPORT_TAG: [u8; 4] = *b"TWex";
 
 /// Why a file isn't a sound database, in words for its owner.
 #[derive(Debug)]
@@ -134,6 +137,25 @@ pub fn take_reader(header: &mut [u8]) -> u32 {
     let noted = note.strip_prefix(&change_counter(header)).and_then(|version| u32_at(version, 0));
     header[READER_NOTE].fill(0);
     noted.unwrap_or(writer_version(header))
+}
+
+fn export_note(header: &[u8]) -> [u8; 4] {
+    (u32::from_be_bytes(EXPORT_TAG) ^ u32::from_be_bytes(change_counter(header))).to_be_bytes()
+}
+
+/// Tells an import that the file is as Tidewell exported it.
+pub fn note_export(header: &mut [u8]) {
+    let note = export_note(header);
+    header[EXPORT_NOTE].copy_from_slice(&note);
+}
+
+/// Whether the file has that note, and hasn't changed since. Erases the note.
+pub fn take_export_note(header: &mut [u8]) -> bool {
+    let is_noted = header[EXPORT_NOTE] == export_note(header);
+    if is_noted {
+        header[EXPORT_NOTE].fill(0);
+    }
+    is_noted
 }
 
 /// A file with nothing in it, which unlike one of no bytes can be imported again.

@@ -9,13 +9,14 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tidewell_core::{DatabaseId, HeadRef, PageNo, Position};
 use tidewell_layer_reader::{Head, Store};
 use tidewell_layer_writer::{Audit, Spool, to_spool};
-use tidewell_sqlite_file::Digits;
+use tidewell_sqlite_file::{Digits, note_export};
 
 use crate::Error;
 use crate::file::{
     Leftovers, OwnValues, Pages, VectorIndexes, Verified, empty_database, may_have_remnants, normalize,
     note_reader, remove_remnants, schema_rows, store_own_values,
 };
+use crate::import::djangos_hashes::refuse_djangos_hashes;
 use crate::spooled::{resolve, walk};
 use crate::threads::{in_parallel, run_sql, work, work_alone};
 
@@ -80,6 +81,7 @@ pub async fn export(
         let file = empty_database();
         return Ok(Export { size_bytes: file.len() as u64, stream: stream::iter([Ok(file.into())]).boxed() });
     };
+    let needs_note = has_djangos_hashes(&spool, page_count).await;
     set_vector_indexes_aside(&spool, page_count, temp_dir).await?;
     let (edited, folder) = (spool.clone(), temp_dir.to_owned());
     let values = run_sql(async move { store_own_values(edited, &folder).await }).await?;
@@ -102,12 +104,21 @@ pub async fn export(
                 if values == OwnValues::Left {
                     note_reader(&mut chunk, rusqlite::version_number() as u32);
                 }
+                if needs_note {
+                    note_export(&mut chunk);
+                }
             }
             Ok(chunk.into())
         })
     };
     let stream = stream::iter((1..=page_count).step_by(chunk_pages)).map(read_chunk).buffered(CHUNKS_AHEAD);
     Ok(Export { size_bytes: u64::from(page_count) * page_bytes as u64, stream: stream.boxed() })
+}
+
+/// A schema that can't be read stops no export.
+async fn has_djangos_hashes(spool: &Arc<Spool>, page_count: u32) -> bool {
+    let read = spool.clone();
+    work(move || schema_rows(&*read, page_count).is_ok_and(|it| refuse_djangos_hashes(&it).is_err())).await
 }
 
 /// A file that is too damaged for this goes out as it is, so that it can be salvaged.

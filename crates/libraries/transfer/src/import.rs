@@ -1,6 +1,6 @@
 //! A byte stream becomes a spool, the spool is verified, and only then is anything uploaded.
 
-mod djangos_hashes;
+pub(crate) mod djangos_hashes;
 
 use std::io;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use tidewell_core::{DatabaseId, HeadRef, PageNo, PageSize};
 use tidewell_layer_reader::Store;
 use tidewell_layer_writer::{Import, Spool};
 use tidewell_sql_text::{TooNew, too_new};
-use tidewell_sqlite_file::{Digits, TREE_SHAPE};
+use tidewell_sqlite_file::{Digits, TREE_SHAPE, take_export_note};
 use tokio::task::JoinSet;
 
 use crate::file::{
@@ -67,12 +67,15 @@ pub async fn import(
     let mut first_page = Pages::read(&*spool, PageNo(1))?.to_vec();
     let was_in_wal_mode = Header::parse(&first_page)?.is_in_wal_mode;
     let reader = Reader::Version(take_reader(&mut first_page));
+    let is_own_export = take_export_note(&mut first_page);
     normalize(&mut first_page, page_count);
     Digits::of_file(&first_page).mark_stored(&mut first_page);
     spool.write(PageNo(1), &first_page)?;
     let (mut verified, mut doubts) = walk(&spool, page_count).await?;
-    let read = spool.clone();
-    work(move || djangos_hashes::refuse_djangos_hashes(&schema_rows(&*read, page_count)?)).await?;
+    if !is_own_export {
+        let read = spool.clone();
+        work(move || djangos_hashes::refuse_djangos_hashes(&schema_rows(&*read, page_count)?)).await?;
+    }
     let (edited, ends) = (spool.clone(), std::mem::take(&mut verified.stale_ends));
     work(move || ends.into_iter().try_for_each(|(page, end)| zero_end(&edited, page, end))).await?;
     let mut notes = Vec::new();

@@ -1,6 +1,7 @@
 //! Django's backend defines `MD5` and the `SHA` functions to give hexadecimal text, and the engine's give blobs.
 //!
 //! A schema that Django wrote on a file would therefore mix the two in one column. Only its spelling shows who wrote it.
+//! A database that is here already has that mix either way, so its export is noted as such, and comes back as it left.
 
 use tidewell_sql_text::tokens;
 
