@@ -4,6 +4,7 @@ import { createRequire } from "node:module";
 import { Client } from "./src/client.js";
 import { failure } from "./src/errors.js";
 import { nodeTransport } from "./src/node-http.js";
+import { Replica } from "./src/replica.js";
 
 export * from "./index.js";
 
@@ -20,5 +21,11 @@ export function createClient(config) {
     const why = `a "file:" URL needs libSQL's engine. Run: npm install ${LOCAL}@npm:@libsql/client`;
     throw failure("URL_SCHEME_NOT_SUPPORTED", why, error);
   }
-  return local.createClient(config);
+  if (!config.syncUrl || config.offline) return local.createClient(config);
+  const { syncUrl: url, authToken, intMode, retryMs, tls, fetch } = config;
+  return new Replica(
+    config,
+    local.createClient,
+    new Client({ url, authToken, intMode, retryMs, tls, fetch }, nodeTransport),
+  );
 }

@@ -166,3 +166,14 @@ Someone who hadn't written these read them, and ran none.
 | `go-on` waits for the leader's word on each compute | Sound. It only delays an answer, and gives up no more nodes by itself. It narrows the window without closing it: after 4 s it still answers from an unsettled list, and it doesn't wait until a gone compute's rows have been reviewed. Either can give a 200 too soon, which loses nothing |
 
 Two later changes to the fault run's load were read by someone who hadn't written them. It takes the JavaScript driver's own network error for one, as it did `fetch`'s. And it no longer records 0.3.0's refusal to age a database as a suspend, since nothing was suspended. Neither changes what a promise requires.
+
+## Tests changed for the drivers' transactions
+
+Someone who hadn't written them read these, and ran both forms of the generator.
+
+| change | verdict |
+| --- | --- |
+| a tester's generator lets the driver refuse a script with `PRAGMA foreign_keys` | The original is wrong: its own description allows that refusal inside a transaction, and it fails 12 of 1,200 programs for it. The only script refused was `OFF; DELETE; ON`. After a block's write, it would cascade. As a block's first statement it wouldn't, but its `ON` would be ignored, which the author's account leaves out. The copy is stricter in dropping three rules, and looser in excusing that refusal outside a transaction too. This reader added `test_a_script_outside_a_block_turns_keys_off_and_on_again` for that |
+| a write that starts with `WITH` is stored at once | The behaviour changed on purpose, to that of `sqlite3`. As strict: it asserts the rollback in a block, the row outside one, and the count |
+| a program's `BEGIN` after a query raises | The behaviour changed on purpose. As strict, and its later assertions are unchanged |
+| the fault run takes "nothing was sent" for unsent | Stricter, since such a write must be absent. It holds for a `COMMIT` because a repeat that can't be sent leaves the first doubt as the error. Read, and not run |

@@ -11,6 +11,12 @@ const MAY_READ = new RegExp(`^\\s*[-/;]|${READS.source}`, "i");
 const WRITES =
   /^\s*(?:WITH\b.*\b(?:INTO|UPDATE|DELETE)\b|BEGIN\s+(?:IMMEDIATE|EXCLUSIVE)|PRAGMA\b.*(?:optimize|vacuum|tidewell_|(?:user_version|application_id)\s*[=(]))/is;
 
+/** An embedded replica's client takes these writes for reads. */
+const MAINTAINS =
+  /^\s*(?:ANALYZE\b|VACUUM\b(?!.*\bINTO\b)|PRAGMA\b.*\b(?:optimize|incremental_vacuum|(?:application_id|schema_version|default_cache_size|auto_vacuum)\W*[=(]))|\bpragma_optimize\b/is;
+const CHANGES =
+  /^\s*(?:INSERT|UPDATE|DELETE|REPLACE|ALTER|DROP|REINDEX|CREATE(?!\s+TEMP)|WITH\b.*\b(?:INTO|UPDATE|DELETE)\b|PRAGMA\b.*\buser_version\W*[=(])/is;
+
 /** The PRAGMAs that belong to a connection and outlast its transactions. */
 const SETTINGS = new Set([
   "analysis_limit",
@@ -59,6 +65,17 @@ export function onlyReads(text) {
   if (!MAY_READ.test(text)) return false;
   const statements = text.replace(QUOTED_OR_COMMENT, " ").split(";");
   return statements.every((sql) => !sql.trim() || (READS.test(sql) && !WRITES.test(sql)));
+}
+
+/**
+ * Whether a statement or a script changes the database, and where an embedded replica's client would send that change.
+ * @param {string} text
+ */
+export function writesFile(text) {
+  const unquoted = (/** @type {string} */ found) => (/^["`[]\w+.$/.test(found) ? ` ${found.slice(1, -1)} ` : " ");
+  const statements = text.replace(QUOTED_OR_COMMENT, unquoted).replace(TRIGGER, "CREATE").split(";");
+  if (statements.some((sql) => MAINTAINS.test(sql))) return "locally";
+  return statements.some((sql) => CHANGES.test(sql)) ? "on the server" : "no";
 }
 
 /**

@@ -6,6 +6,7 @@
 import { sleep } from "./endpoint.js";
 import { failure, hasCode, isSqlError } from "./errors.js";
 import { CLOSE, chain, execute, GET_AUTOCOMMIT, responseOf, resultsOf, TAKE_LOCK } from "./protocol.js";
+import { reported } from "./rejections.js";
 import { onlyReads, splitOf } from "./sql.js";
 import { ResultSet, statementOf } from "./values.js";
 
@@ -88,6 +89,8 @@ export class Transaction {
   async rollback() {
     this.#last = this.#last.then(() => this.#abandon());
     await this.#last;
+    // Older Kysely has a queue of statements, and sends what is left of it outside the transaction once this returns.
+    await reported();
   }
 
   close() {

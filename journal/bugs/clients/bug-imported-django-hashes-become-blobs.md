@@ -8,6 +8,6 @@ An independent tester found it. A column that `SHA256` generates had text in old
 
 **Not taken.** A setting for each database that makes the functions give text would need a new stored format, and every reader of a copy would have to know it.
 
-**Cost.** A file doesn't say that Tidewell exported it. So the export of a database that was imported with this fault is refused too, until its dump has been changed.
+**Cost.** A database that already has this fault comes back [only from a file that this release has exported](bug-own-export-is-refused-for-djangos-hashes.md). Its dump, or an earlier export, must be changed first.
 
 **Test.** `a_schema_that_counts_on_djangos_hashes_is_refused`.

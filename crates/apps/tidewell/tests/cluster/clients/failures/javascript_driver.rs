@@ -44,6 +44,22 @@ async fn generated_programs_do_what_they_do_on_a_file() {
     assert_eq!(run(driver_js().await, "node twins.js", "SELECT 1").await.0, "ok");
 }
 
+#[tokio::test]
+async fn an_embedded_replica_that_it_opens_stays_the_servers_copy() {
+    let (mut program, cluster) = (command(driver_js().await, "node replica.js"), start(&[]).await);
+    let api = cluster.api();
+    let url = api.create("shop").await.url();
+    let token = api.post("databases/shop/tokens", json!({"access": "read_write"})).await;
+    program.env("DATABASE_URL", url).env("DATABASE_TOKEN", token["token"].as_str().unwrap());
+    assert!(succeeds(&mut program).await.contains("pass 4"));
+}
+
+#[tokio::test]
+async fn old_kysely_commits_nothing_of_a_failed_transaction() {
+    let outcome = run(driver_js().await, "node old-kysely.js", "SELECT count(*) FROM lines").await;
+    assert_eq!(outcome, ("ok".into(), 0.into()));
+}
+
 /// An open bug, which a file has too. A refusal would also stop the migrations that Drizzle generates.
 #[tokio::test]
 #[should_panic(expected = "the PRAGMA has neither held nor failed")]
