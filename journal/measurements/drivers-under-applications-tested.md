@@ -14,4 +14,4 @@ Someone who hadn't changed the drivers ran them on a real cluster, with no fault
 The first four rows were run after those fixes. Reading found [a refusal in Django](../bugs/clients/bug-djangos-schema-editor-is-refused-with-keys-off.md) too.
 33 statements and scripts were also tried on libSQL's embedded replica, to learn [which it writes locally](../bugs/open/bug-libsqls-replica-damages-its-own-file.md).
 
-A pytest fixture that yields inside a block still refuses its test's inner block, as the changelog says. It can't be told from another request's generator.
+A pytest fixture that yields inside a block still refuses its test's inner block, and one that yields inside `transaction()` refuses its test's writes. Both worked on 0.4.0. Neither can be told from another request's generator, so the changelog gives the step.
