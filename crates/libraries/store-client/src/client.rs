@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::backend::{Attempt, Backend, Cursor, DELETE_KEYS_MAX, Fault, Payload};
+use crate::clock::Reading;
 use crate::memory::Memory;
 use crate::pace::{Access, Pace, TELLING_BYTES};
 use crate::read::read;
@@ -141,6 +142,16 @@ impl Client {
     /// Gives the object's length.
     pub async fn head(&self, key: &str) -> Result<u64> {
         self.call(Access::Read, "GetObject", key, |patience| self.backend.length(key, patience)).await
+    }
+
+    /// How far [the store's clock](crate::clock) is behind the cluster's time, or 0 if it doesn't contradict that. It is
+    /// `None` if the store has never answered.
+    pub async fn clock_lag_ms(&self) -> Option<u64> {
+        if !self.backend.clock().is_some_and(Reading::is_trusted) {
+            // No object has this key.
+            self.probe("catalog/probe/clock", Duration::from_secs(5)).await;
+        }
+        self.backend.clock().map(Reading::lag_ms)
     }
 
     /// Whether one request for `key`, which needn't exist, is answered in time.

@@ -8,15 +8,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidewell_core::Timestamp;
 use tokio::time::Instant;
 
-use crate::Client;
-
 /// A reading that contradicts the cluster's time is taken again when it is this old.
 const DOUBTED_AFTER: Duration = Duration::from_secs(10);
 /// S3 accepts a client whose clock is this far from its own, so that much is no contradiction.
 const SKEW_MS_MAX: u64 = 15 * 60 * 1000;
-const ANSWER_TIME: Duration = Duration::from_secs(5);
-/// No object has it.
-const KEY: &str = "catalog/probe/clock";
 
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
@@ -32,22 +27,14 @@ impl Reading {
         Self { at: Instant::now(), date: date.map(|date| Timestamp(date.as_millis() as u64)) }
     }
 
-    fn lag_ms(self) -> u64 {
+    pub fn is_trusted(self) -> bool {
+        self.lag_ms() == 0 || self.at.elapsed() < DOUBTED_AFTER
+    }
+
+    pub fn lag_ms(self) -> u64 {
         let lag = |date: Timestamp| {
             Timestamp::now().0.saturating_sub(date.0 + self.at.elapsed().as_millis() as u64)
         };
         self.date.map(lag).filter(|ms| *ms > SKEW_MS_MAX).unwrap_or(0)
-    }
-}
-
-impl Client {
-    /// How far the store's clock is behind the cluster's time, or 0 if it doesn't contradict that. It is `None` if the
-    /// store has never answered.
-    pub async fn clock_lag_ms(&self) -> Option<u64> {
-        let is_trusted = |it: Reading| it.lag_ms() == 0 || it.at.elapsed() < DOUBTED_AFTER;
-        if !self.backend.clock().is_some_and(is_trusted) {
-            self.probe(KEY, ANSWER_TIME).await;
-        }
-        self.backend.clock().map(Reading::lag_ms)
     }
 }

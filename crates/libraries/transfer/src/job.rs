@@ -97,28 +97,3 @@ pub fn confine<T>(database_memory_bytes_max: u64, work: impl FnOnce() -> T) -> R
     let result = fiber::run_alone(&budget, work);
     budget.crowding().map_or(Ok(result), |_| Err(Crowded))
 }
-
-#[tokio::test]
-async fn a_thread_keeps_its_jobs_turn_and_learns_that_the_caller_has_gone() {
-    use futures::FutureExt;
-
-    let (turn, turn_ends) = tokio::sync::oneshot::channel::<()>();
-    let ((go_on, held_up), (tell, told)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
-    let job = Job {
-        database: DatabaseId(7),
-        team: None,
-        sql_bytes_max: 0,
-        held: Box::new(turn),
-        count_cpu: Box::new(drop),
-    };
-    let work = crate::work_alone(move || {
-        held_up.recv().unwrap();
-        tell.send((is_abandoned(), tidewell_sqlite::crash::suspect())).unwrap();
-    });
-    assert!(job.run(work).now_or_never().is_none());
-    let mut turn_ends = pin!(turn_ends);
-    assert!(turn_ends.as_mut().now_or_never().is_none(), "the turn has ended before the thread");
-    go_on.send(()).unwrap();
-    turn_ends.await.unwrap_err();
-    assert_eq!(told.recv().unwrap(), (true, Some(DatabaseId(7))));
-}

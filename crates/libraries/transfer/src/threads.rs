@@ -47,3 +47,33 @@ pub(crate) async fn run_sql<T: Send + 'static>(
         async { abandonment().run_until_cancelled(sql).await.unwrap_or_else(|| Err(Error::abandoned())) };
     work_alone(move || Handle::current().block_on(sql)).await
 }
+
+#[tokio::test]
+async fn a_thread_keeps_its_jobs_turn_and_learns_that_the_caller_has_gone() {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+    use tidewell_core::DatabaseId;
+
+    use crate::job::{Job, is_abandoned};
+
+    let (turn, turn_ends) = tokio::sync::oneshot::channel::<()>();
+    let ((go_on, held_up), (tell, told)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    let job = Job {
+        database: DatabaseId(7),
+        team: None,
+        sql_bytes_max: 0,
+        held: Box::new(turn),
+        count_cpu: Box::new(drop),
+    };
+    let work = work_alone(move || {
+        held_up.recv().unwrap();
+        tell.send((is_abandoned(), tidewell_sqlite::crash::suspect())).unwrap();
+    });
+    assert!(job.run(work).now_or_never().is_none());
+    let mut turn_ends = pin!(turn_ends);
+    assert!(turn_ends.as_mut().now_or_never().is_none(), "the turn has ended before the thread");
+    go_on.send(()).unwrap();
+    turn_ends.await.unwrap_err();
+    assert_eq!(told.recv().unwrap(), (true, Some(DatabaseId(7))));
+}
