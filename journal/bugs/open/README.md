@@ -1,6 +1,6 @@
 # Bugs that were left open, in whole or in part
 
-Each file says how far its bug was mended at the time. [Known issues](../../../docs/known-issues.md) is the current list.
+Each file says how far its bug was mended at the time. [Known issues](../../../README.md#known-issues) is the current list.
 
 - [An audit waits without limit, and holds up the suspend](bug-audit-holds-up-a-suspend.md)
 - [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
