@@ -60,7 +60,7 @@ A second reader checked these, up to d2c3f702.
 | four assertions in `failed_requests/serverless.rs` ignore a URL's counts | As strict. A mark comes before them, and a spare with settings has another prefix |
 | `random_pushes.py` excuses refusals beside two kinds of trigger | **Weaker:** it excused any refusal in such a schema. Now the push must hold an upsert of a task, or a write of a list from an earlier second |
 | it doesn't pull while a parent's upsert is unpushed | **Weaker:** such a push was never made. It pulls again, and only "has children" is excused |
-| two tests of triggers became expected failures | Right for their refusals. But one's second half, which no longer runs, shows [wrong rows](../bugs/open/bug-pushed-upsert-fires-a-trigger-for-untried-values.md). That has its own expected failure now |
+| two tests of triggers became expected failures | Right for their refusals. But one's second half, which no longer runs, shows [wrong rows](../bugs/clients/bug-pushed-upsert-fires-a-trigger-for-untried-values.md). That has its own expected failure now |
 | `a_table_that_only_shares_columns_…` was deleted with its fix | **Weaker:** its refusals still held, and nothing tested the loss for which the fix was undone. `children_that_were_saved_without_some_columns_stop_a_rebuild` has both |
 | `a_warming_gets_its_share_beside_cold_reads` | It fails without its fix. But its bound rose from 12 times the warming's size to over 30, so the old scene is back beside it |
 | `a_later_push_reaches_a_child_…` expects a deletion's refusal | Sound, and it fails without the refusal. Its update is still checked |
@@ -79,7 +79,7 @@ These fixes' entries didn't say that their tests had been seen to fail. One buil
 | the log | [an arrival's witness](../bugs/catalog/bug-catalog-forgets-a-log-nodes-return.md), [witnesses on other machines](../bugs/open/bug-witness-shares-a-log-nodes-disk.md), [a take-over's wait for a receipt](../bugs/0.3.0/bug-going-on-loses-a-commit.md), [an upload's position in its id](../bugs/0.3.0/bug-forgotten-pin-loses-a-large-commit.md) |
 | rebuilds | [rosters](../bugs/0.3.0/bug-rebuild-drops-commits-of-late-log-nodes.md), [departed disks](../bugs/0.3.0/bug-rebuild-hides-commits-of-removed-log-nodes.md), [notes that are handed on](../bugs/0.3.0/bug-replaced-log-disks-take-their-notes-along.md), [a late trim's lineage](../bugs/0.3.0/bug-late-trim-drops-whole-commits.md), [restarted witnesses](../bugs/0.3.0/bug-one-old-and-one-unread-note-prove-a-backup.md), [settled tails](../bugs/0.3.0/bug-doubtful-rebuild-lets-an-aborted-transaction-back.md), [a large first commit's pages](../bugs/0.3.0/bug-large-first-commit-hides-a-branch.md), [a lifted expiry](../bugs/0.3.0/bug-rebuild-applies-a-lifted-expiry.md), [the trash's hold](../bugs/0.3.0/bug-trash-expires-during-a-hold.md), [leave to delete](../bugs/open/bug-retried-deletion-hits-a-restored-bucket.md) |
 | lost objects | [a read's suspect, and its word to branches](../bugs/0.3.0/bug-commits-go-on-after-a-read-found-the-loss.md), [the row's suspect](../bugs/0.3.0/bug-known-damage-stops-no-commit.md), [the mark's position](../bugs/0.3.0/bug-commits-go-on-over-a-lost-large-upload.md), [remnants from memory](../bugs/0.3.0/bug-remnants-in-memory-are-not-saved.md), [a head's remnants](../bugs/0.3.0/bug-lost-head-is-not-rescued.md), [a branch's packs](../bugs/0.3.0/bug-branch-of-a-lost-pack.md), and [a copy's packs, inherited damage and a restore's blocks](../bugs/0.3.0/bug-garbled-object-is-saved-in-part.md) |
-| pushes | [a forwarded deletion](../bugs/0.3.0/bug-later-push-deletes-a-moved-child.md), [a row that comes back](../bugs/0.3.0/bug-pulled-upsert-deletes-the-children-that-should-follow.md), [a key's two holders](../bugs/0.3.0/bug-push-deletes-children-that-were-moved-first.md), [a late cascade](../bugs/0.3.0/bug-late-cascade-of-a-push-leaves-a-wrong-count.md), [triggers that refuse](../bugs/0.3.0/bug-push-skips-triggers-that-refuse.md), [today's total](../bugs/open/bug-push-overwrites-a-total-of-today.md), [shifted dates and short reals](../bugs/0.3.0/bug-stale-effects-pass-for-times.md) |
+| pushes | [a forwarded deletion](../bugs/0.3.0/bug-later-push-deletes-a-moved-child.md), [a row that comes back](../bugs/0.3.0/bug-pulled-upsert-deletes-the-children-that-should-follow.md), [a key's two holders](../bugs/0.3.0/bug-push-deletes-children-that-were-moved-first.md), [a late cascade](../bugs/0.3.0/bug-late-cascade-of-a-push-leaves-a-wrong-count.md), [triggers that refuse](../bugs/0.3.0/bug-push-skips-triggers-that-refuse.md), [today's total](../bugs/clients/bug-push-overwrites-a-total-of-today.md), [shifted dates and short reals](../bugs/0.3.0/bug-stale-effects-pass-for-times.md) |
 | SQL and clients | [saved children](../bugs/open/bug-saved-children-are-doubled.md), [stored columns and large defaults](../bugs/0.3.0/bug-added-column-changes-other-values.md), [Django's blobs and `executemany`](../bugs/open/bug-django-erases-blobs-over-http.md), [its guard on a socket](../bugs/0.3.0/bug-django-loses-saves-on-a-socket.md), [a serverless rowid](../bugs/open/bug-serverless-forgets-its-rowid.md) |
 
 - `a_catalog_that_forgets_a_restores_pin_is_rebuilt` **passed** without the compute's note, since a gateway now notes a restore's call too. The scene now cuts the gateways from the log nodes and kills them, and fails. `teeth.toml` has it.

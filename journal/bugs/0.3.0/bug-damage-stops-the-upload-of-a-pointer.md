@@ -1,6 +1,6 @@
 # Damage stopped the upload of a large transaction or a restore
 
-The journal listed both: [a damaged sheet or mixed page](../open/bug-write-after-damage-wedges-a-restore.md) before a large transaction, and [damage just after a restore's rehearsal](../storage/bug-second-restore-skips-its-rehearsal.md). Nothing later was uploaded, not even a restore to a sound position.
+The journal listed both: [a damaged sheet or mixed page](../storage/bug-write-after-damage-wedges-a-restore.md) before a large transaction, and [damage just after a restore's rehearsal](../storage/bug-second-restore-skips-its-rehearsal.md). Nothing later was uploaded, not even a restore to a sound position.
 
 **Cause.** Only a checkpoint could store such a commit, and every checkpoint reads older objects. A page server couldn't even apply a restore whose target's head was lost.
 

@@ -2,7 +2,7 @@
 
 An independent tester found it. A copy renamed a parent and pushed, and then moved the child by an insert and a deletion. The server was left with no child.
 
-**Cause.** [Sending a write on](../open/bug-push-loses-a-write-to-a-child-that-followed.md) to the row's new key also sent deletions that meant only the old one.
+**Cause.** [Sending a write on](../clients/bug-push-loses-a-write-to-a-child-that-followed.md) to the row's new key also sent deletions that meant only the old one.
 
 **Fix.** Such a deletion can mean either row, so the push is refused. Updates are still sent on.
 

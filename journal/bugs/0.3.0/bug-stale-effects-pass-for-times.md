@@ -1,6 +1,6 @@
 # Stale effects of triggers passed for times, or for equal reals
 
-An independent tester found it, in the change that [stored sound pushes](../open/bug-lone-copy-is-refused-for-good-by-its-triggers.md). A stale copy took a seat that was still held, cut a year's subscription to a week, freed a book that was lent again, and stored `v1.2` for `v1.20`. Others overwrote a count, got past a `BEFORE INSERT` trigger that refuses or archives, and lost an audit row.
+An independent tester found it, in the change that [stored sound pushes](../clients/bug-lone-copy-is-refused-for-good-by-its-triggers.md). A stale copy took a seat that was still held, cut a year's subscription to a week, freed a book that was lent again, and stored `v1.2` for `v1.20`. Others overwrote a count, got past a `BEFORE INSERT` trigger that refuses or archives, and lost an audit row.
 
 **Cause.** Rehearsals tried other clocks, and read an upsert as a plain update. Any date, or NULL, passed as a harmless note of the time. Every run of digits with a point counted as a real.
 

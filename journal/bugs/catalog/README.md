@@ -7,7 +7,9 @@
 - [A database on a draining compute needed the catalog](bug-draining-compute-needs-the-catalog.md)
 - [A first start that was cut short never started again](bug-first-start-cut-short-never-starts-again.md)
 - [`nodes go-on` reported success while a database still waited](bug-go-on-answers-too-soon.md)
+- [Followers of a quiet group kept the catalog's leader busy](bug-group-followers-flood-the-leader.md)
 - [The first member of a grown catalog couldn't come back on an empty folder](bug-grown-catalog-refuses-its-first-member.md)
+- [Hung catalog disks stopped awake databases](bug-hung-catalog-disks-stop-awake-databases.md)
 - [A large commit needed the catalog](bug-large-commit-needs-the-catalog.md)
 - [The last listed member of the catalog never rejoined on an empty folder](bug-last-listed-member-never-rejoins.md)
 - [A database that had been made was called unmade](bug-made-database-is-called-unmade.md)
@@ -19,6 +21,7 @@
 - [A setting that was refused took effect](bug-refused-setting-takes-effect.md)
 - [Requests missed the members that had joined since a node's start](bug-requests-miss-an-unlisted-leader.md)
 - [A gateway that restarted without the catalog reached no database](bug-restarted-gateway-needs-the-catalog.md)
+- [A page server that restarted in an outage of the catalog hung its reads](bug-restarted-page-server-hangs-reads-in-an-outage.md)
 - [A short rollback of the catalog's disks lost a creation](bug-short-catalog-rollback-loses-a-creation.md)
 - [A short rollback of the catalog's disks lost commits](bug-short-catalog-rollback-loses-commits.md)
 - [Members that had been undrained wouldn't succeed a leader that was cut from the store](bug-undrained-members-refuse-to-succeed-a-cut-off-leader.md)

@@ -4,7 +4,7 @@ An independent tester ticked one task on two devices. The later was refused for 
 
 **Cause.** [Any `||` counted as a shift](../0.3.0/bug-stale-effects-pass-for-times.md), and columns were told apart only by their names.
 
-**Fix.** The suffix `|| 'Z'` is no shift, and each assignment has its table. Allowing any text around a time [stored a stale one](../open/bug-push-takes-a-dated-text-for-a-time.md).
+**Fix.** The suffix `|| 'Z'` is no shift, and each assignment has its table. Allowing any text around a time [stored a stale one](bug-push-takes-a-dated-text-for-a-time.md).
 
 **Still open.** `datetime('now', '+9 hours')` is also the end of a hold. Letting that pass was built before, and gave away a seat that was still held.
 

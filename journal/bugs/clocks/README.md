@@ -10,5 +10,6 @@
 - [A step of a compute's clock misdated all later commits](bug-clock-step-misdates-later-commits.md)
 - [A step of the clock revived the refusals](bug-clock-step-revives-the-refusals.md)
 - [A commit that waited was dated before its wait](bug-large-commit-is-dated-early.md)
+- [Members that restarted with a fast clock emptied the trash](bug-members-that-restart-fast-empty-the-trash.md)
 - [A past time meant two commits while a large one waited for the log](bug-past-time-means-two-commits.md)
 - [One member's slow clock spread after a restart](bug-slow-clock-of-one-member-spreads-after-a-restart.md)

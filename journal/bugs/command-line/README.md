@@ -5,6 +5,7 @@
 - [Starting a copy of a local cluster's folder stopped the original](bug-copied-folder-stops-its-original.md)
 - [Two copies of a local cluster that started together mixed](bug-copies-started-together-mix.md)
 - [A D1 script was committed at its first trigger](bug-d1-script-commits-at-its-first-trigger.md)
+- [The manual's token for previews couldn't run `db branch`](bug-preview-token-cannot-branch.md)
 - [A quota command undid another change](bug-quota-command-undoes-another-change.md)
 - [A script's AUTOINCREMENT counter was dropped with status 0](bug-script-drops-a-counter-with-status-0.md)
 - [A script was refused after part of it had committed](bug-script-is-refused-after-part-committed.md)

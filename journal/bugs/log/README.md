@@ -21,6 +21,7 @@
 - [A replaced compute began a stale transaction](bug-replaced-compute-begins-a-stale-transaction.md)
 - [A replaced compute served a concurrent transaction's first read](bug-replaced-compute-serves-a-concurrent-first-read.md)
 - [A log node that had just restarted took minutes to drain](bug-restarted-log-node-drains-slowly.md)
+- [Without `fallocate`, a cluster started and could never commit](bug-restarts-for-ever-without-fallocate.md)
 - [Retiring a log node hid its missing copies](bug-retired-log-node-hides-missing-copies.md)
 - [A retired node that came back was listed as healthy](bug-retired-log-node-is-listed-as-healthy.md)
 - [A running log node could be retired without `--force`](bug-running-log-node-is-retired-without-force.md)

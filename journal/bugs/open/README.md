@@ -12,31 +12,22 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
-- [Exports of a large schema filled a gateway (open in part)](bug-exports-of-a-large-schema-fill-a-gateway.md)
 - [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
-- [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
+- [A JavaScript batch or transaction ignores `PRAGMA foreign_keys` (open)](bug-javascript-batch-ignores-a-pragma.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
-- [The only writer was refused for good by its triggers (open in part)](bug-lone-copy-is-refused-for-good-by-its-triggers.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
-- [The JavaScript package misses a task that throws unawaited (open)](bug-package-misses-a-task-that-throws.md)
+- [The JavaScript package misses a task that throws after its block (open)](bug-package-misses-a-task-that-throws.md)
+- [A poller missed rows below a deleted gap (open in part)](bug-poller-misses-rows-below-a-deleted-gap.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
-- [A push dropped a change to a row that a trigger had inserted (open in part)](bug-push-drops-a-change-to-a-triggers-row.md)
-- [A push lacked some of its triggers' effects](bug-push-lacks-effects-of-triggers.md)
-- [A push loses a write to a child that followed its parent](bug-push-loses-a-write-to-a-child-that-followed.md)
-- [A push overwrote a total of today](bug-push-overwrites-a-total-of-today.md)
 - [A push reached a later database of the name](bug-push-reaches-a-later-namesake.md)
 - [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
-- [A push stored a stale value where its trigger gives a time](bug-push-stores-a-stale-value-for-a-time.md)
-- [A push stored a time that only its copy's trigger had set](bug-push-stores-a-time-that-only-its-copy-set.md)
-- [A push took a text with a date in it for a time](bug-push-takes-a-dated-text-for-a-time.md)
-- [A pushed upsert fired a trigger for values that it never tried](bug-pushed-upsert-fires-a-trigger-for-untried-values.md)
 - [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)
 - [Python's `execute` dropped all but its first statement](bug-python-drops-all-but-the-first-statement.md)
 - [Python's first write can commit alone, and its PRAGMAs don't hold (open)](bug-python-first-write-commits-alone.md)
@@ -50,13 +41,11 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
-- [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
 - [A restart of the catalog during a take-over set off a rebuild](bug-restart-during-a-take-over-sets-off-a-rebuild.md)
 - [Two members that restart together beside a dead one stop wakes](bug-restart-of-two-members-beside-a-dead-one-stops-wakes.md)
 - [A restore takes a damaged block that it shares (open in part)](bug-restore-takes-a-damaged-block-that-it-shares.md)
 - [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
-- [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
 - [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
 - [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
 - [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
@@ -77,5 +66,4 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A rolling upgrade failed a push](bug-upgrade-fails-a-push.md)
 - [An upsert of a parent is refused after a pull (open)](bug-upsert-of-a-parent-is-refused-after-a-pull.md)
 - [A commit's witness shares a disk with one of its log nodes](bug-witness-shares-a-log-nodes-disk.md)
-- [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
 - [Writers starve with too little CPU (open)](bug-writers-starve-with-too-little-cpu.md)

@@ -1,11 +1,14 @@
 # Rebuilds and backups of the catalog
 
+- [A recovery's options gave up late log nodes in the next one](bug-a-recoverys-options-act-again.md)
 - [A cluster that was started on a drill's bucket served the drill's data](bug-cluster-on-a-drills-bucket-is-not-refused.md)
 - [A damaged backup brought revoked tokens back](bug-damaged-backup-brings-revoked-tokens-back.md)
 - [A damaged piece of the backup erased live databases](bug-damaged-backup-piece-erases-live-databases.md)
 - [A damaged piece of the backup undid a deletion](bug-damaged-backup-piece-undoes-a-deletion.md)
 - [After a rebuild, a page server's drain never ends](bug-drain-never-ends-after-a-rebuild.md)
 - [A drill didn't report a branch that lacked an ancestor's pack](bug-drill-misses-a-branchs-pack.md)
+- [A drill of a cluster with three zones never served](bug-drill-of-a-cluster-with-zones-never-serves.md)
+- [A follower missed a second recovery](bug-follower-misses-a-second-recovery.md)
 - [A rebuild ignored what lay beyond the backup's gap about a missing head](bug-gap-drops-a-headless-branch.md)
 - [A rebuild that found a head missing dropped the commits that only the log had](bug-headless-rebuild-drops-the-log.md)
 - [An import that a rebuild overtook got another name](bug-import-during-a-rebuild-gets-another-name.md)
@@ -22,6 +25,7 @@
 - [A rebuild dropped the commits of a copy](bug-rebuild-drops-the-commits-of-a-copy.md)
 - [A rebuild dropped the log that followed a head with a damaged ledger](bug-rebuild-drops-the-log-after-a-damaged-ledger.md)
 - [A rebuild erased an undeleted database](bug-rebuild-erases-an-undeleted-database.md)
+- [A rebuild forgot usage of any age](bug-rebuild-forgets-usage-of-any-age.md)
 - [A rebuild from an earlier catalog's backup took terms back](bug-rebuild-from-an-earlier-backup-takes-terms-back.md)
 - [A rebuild that took a parent from the log deleted its branch's packs](bug-rebuild-from-the-log-deletes-a-branchs-packs.md)
 - [A rebuild gave a name back to its deleted database](bug-rebuild-gives-a-name-to-its-deleted-database.md)
@@ -52,9 +56,11 @@
 - [A rebuild took the name of an undeleted database](bug-rebuild-takes-the-name-of-an-undeleted-database.md)
 - [A rebuild vouched for half a copy](bug-rebuild-vouches-for-half-a-copy.md)
 - [A rebuild waited for log nodes that were removed from an idle cluster](bug-rebuild-waits-for-log-nodes-removed-while-idle.md)
+- [A rebuild waited for log nodes that had been retired](bug-rebuild-waits-for-retired-log-nodes.md)
 - [A rebuild whose store lacked the last era gave out its terms again](bug-rebuild-without-a-backup-takes-terms-back.md)
 - [`--rebuild-without` stayed in force](bug-rebuild-without-stays-in-force.md)
 - [The recovery drill failed as written](bug-recovery-drill-fails-as-written.md)
+- [A rehearsal of a rebuild on copied disks took the real bucket](bug-rehearsal-on-copied-disks-takes-the-bucket.md)
 - [Log nodes that had been removed stopped a rebuild](bug-removed-log-nodes-stop-a-rebuild.md)
 - [A revocation after a rebuild missed tokens](bug-revocation-after-a-rebuild-misses-tokens.md)
 - [After a rebuild on an old copy of the bucket, a revocation ended nothing](bug-revocation-misses-tokens-after-an-old-copy.md)

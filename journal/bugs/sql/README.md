@@ -16,11 +16,13 @@
 - [A dropped table kept its violations](bug-dropped-table-keeps-its-violations.md)
 - [An INSERT that failed its foreign key was committed](bug-failed-insert-is-committed.md)
 - [A `REPLACE` that failed left its orphan](bug-failed-replace-leaves-its-orphan.md)
+- [Going back before an upgrade was final left a table unreadable](bug-going-back-leaves-a-table-unreadable.md)
 - [An integrity check ended its transaction unseen](bug-integrity-check-ends-a-transaction-unseen.md)
 - [An integrity check read a region again for each miss](bug-integrity-check-reads-regions-again-and-again.md)
 - [An integrity check reported damage that was not there](bug-integrity-check-reports-false-damage.md)
 - [A table with no rowid left was blamed on temporary space](bug-last-rowid-is-blamed-on-temporary-space.md)
 - [LIKE missed rows after another stream's PRAGMA](bug-like-misses-rows-after-another-streams-pragma.md)
+- [One call of `bm25` outran the time limit](bug-rank-outruns-the-time-limit.md)
 - [A view of constants outlived its replacement](bug-replaced-view-gives-its-old-rows.md)
 - [Reserved rowids moved the counters beside a full-text index](bug-reserved-rowids-move-the-counters.md)
 - [A temporary trigger fired after it was rolled back](bug-rolled-back-trigger-still-fires.md)

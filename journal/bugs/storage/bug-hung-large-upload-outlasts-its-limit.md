@@ -14,7 +14,7 @@ in buffers, so among slow ones it can't be told from a hung one in 20 s.
 of others went by one after another. The case above is now refused in 43 s, for two tries.
 
 **Cost.** A transaction whose one request is lost is refused after 20 s beside others, as it always was alone, where a resend could have saved it at 30 s. While other uploads are always under way, and are slow,
-a hung one still waits until its requests fail, since nothing tells it from them. [Two hung ones also excuse each other](../open/bug-hung-uploads-excuse-each-other.md).
+a hung one still waits until its requests fail, since nothing tells it from them. [Two hung ones also excuse each other](bug-hung-uploads-excuse-each-other.md).
 
 The limit itself is unchanged, and a store that takes in all of a compute's uploads and then answers none for 20 s counts as stalled, though [it may only be slow](bug-slow-store-behind-buffers-counts-as-stalled.md). On loopback, with receive buffers of up to 32 MiB, six commits of 9 to 20 MB
 on a store of 1 MB/s showed that. In two runs each, 2 of the 12 were refused before this change and 3 after it. At 3 MB/s, ten all committed either way.

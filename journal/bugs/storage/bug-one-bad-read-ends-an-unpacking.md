@@ -1,6 +1,6 @@
 # One bad read kept a large transaction from becoming a record
 
-An independent test of [that fix](../open/bug-write-after-damage-wedges-a-restore.md) found it.
+An independent test of [that fix](bug-write-after-damage-wedges-a-restore.md) found it.
 
 **It showed** when damage stopped checkpoints, and the store gave a wrong bit of a large transaction for 3 s. Nothing more was uploaded until the page server restarted.
 

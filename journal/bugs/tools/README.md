@@ -4,5 +4,6 @@
 - [The checker misread the JavaScript driver's network errors](bug-checker-misreads-the-drivers-network-errors.md)
 - [The checker took a refused call for a suspend](bug-checker-takes-a-refused-aging-for-a-suspend.md)
 - [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
+- [The console changed more than its user had](bug-console-changes-more-than-the-user.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
 - [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)

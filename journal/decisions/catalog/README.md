@@ -21,6 +21,7 @@
 - [What a dead tenth of the fleet sets off](mass-failure.md)
 - [One cluster for a bucket](one-cluster-for-a-bucket.md)
 - [One kind of note on log nodes](one-kind-of-note.md)
+- [A recovery's options act once](options-that-act-once.md)
 - [A rebuild fails closed](rebuild-fails-closed.md)
 - [A row that can gain fields](tagged-row-fields.md)
 - [Ten million databases in one Raft group](ten-million.md)

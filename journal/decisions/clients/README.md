@@ -10,6 +10,7 @@
 - [A driver of our own for JavaScript](javascript-driver.md)
 - [Local copies: a position in two numbers](local-copies.md)
 - [A transaction ends at any sign of a lost request](lost-requests.md)
+- [One rule for pushes](one-rule-for-pushes.md)
 - [A push is a list of changes, and a mark never goes back](pushes.md)
 - [A driver of our own for Python](python-driver.md)
 - [A lost `COMMIT` can be repeated](repeated-commits.md)
@@ -18,3 +19,4 @@
 - [Stops: a frame never changes](stops.md)
 - [Triggers fire only on the server](triggers-fire-only-on-the-server.md)
 - [Programs that no server can tell apart](twin-programs.md)
+- [When the Python driver begins a transaction, and who owns it](who-owns-a-transaction.md)

@@ -30,16 +30,16 @@ Acting on every orphan instead would delete an import's old ones, and silently d
 
 ## Triggers
 
-The rule: a change is stored only with the effects that the server's triggers give it. Trusting the copy failed, and so did [counting](../../bugs/open/bug-push-lacks-effects-of-triggers.md).
+The rule: a change is stored only with the effects that the server's triggers give it. Trusting the copy failed, and so did [counting](../../bugs/clients/bug-push-lacks-effects-of-triggers.md).
 
 A push doesn't label its effects. If it has no change that a trigger could have made, nothing can be doubled, and the server fires its triggers. Otherwise it relies on what both clients were seen to do: a cause and its effects are adjacent, in some order. The cause is rehearsed with triggers on, and changes *n* rows. The next changes are rehearsed with triggers off until they have changed *n* too. That *group* is stored only if it holds the cause and leaves the same rows. A change that begins no group is a direct write, and one that has triggers [is refused](../../bugs/clients/bug-missing-effects-stop-a-lone-copy.md), unless they only note the time.
 
-- **Volatile values** are found by experiment. If only values differ, the cause runs again with other random numbers and a later clock, up to 36 times, and the columns that [keep changing](../../bugs/open/bug-push-overwrites-a-total-of-today.md) are left out. Looking for words in the schema took `current_balance` for a clock, and gave up whole rows.
+- **Volatile values** are found by experiment. If only values differ, the cause runs again with other random numbers and a later clock, up to 36 times, and the columns that [keep changing](../../bugs/clients/bug-push-overwrites-a-total-of-today.md) are left out. Looking for words in the schema took `current_balance` for a clock, and gave up whole rows.
 - **Unnamed rows.** SQLite's hook misses tables without rowids, and a `DELETE` with no `WHERE`. Its count of changes doesn't, and those rows are read by the group's keys.
 - **Order.** An update of the cause's own row runs after the cause, since clients [send it too early](../../bugs/0.3.0/bug-push-loses-a-triggers-update-of-its-own-row.md).
 - **Upserts** are sent as setting every column, so they are narrowed to the columns that differ.
-- **Readings.** A push doesn't say how its cause ran. So a group stands if any of these reproduces it: an upsert that also set unchanged columns, a `REPLACE`, or keys on. [Two more readings](../../bugs/open/bug-lone-copy-is-refused-for-good-by-its-triggers.md) stored stale effects, and were undone. The figures below were taken with them.
-- **Times.** A column that triggers only [set to the time](../../bugs/open/bug-same-change-on-two-devices-stops-a-copy-for-good.md) is never missing, and is stale only [where it had no time](../../bugs/open/bug-push-stores-a-time-that-only-its-copy-set.md).
+- **Readings.** A push doesn't say how its cause ran. So a group stands if any of these reproduces it: an upsert that also set unchanged columns, a `REPLACE`, or keys on. [Two more readings](../../bugs/clients/bug-lone-copy-is-refused-for-good-by-its-triggers.md) stored stale effects, and were undone. The figures below were taken with them.
+- **Times.** A column that triggers only [set to the time](../../bugs/clients/bug-same-change-on-two-devices-stops-a-copy-for-good.md) is never missing, and is stale only [where it had no time](../../bugs/clients/bug-push-stores-a-time-that-only-its-copy-set.md).
 - **Guards.** A trigger that writes nothing can double nothing, so it [fires on the server](../../bugs/0.3.0/bug-push-skips-triggers-that-refuse.md).
 - **Pieces.** In a database with triggers, each piece of a large push waits for the next.
 - **Strays.** A trigger may have fired only in the copy, and its effect then looks like a direct write. So such a write is refused beside a cause that could have made it and didn't, if it overwrites a value, or if the cause found the server's row missing, changed already, or in the way of its insert. A trigger whose `WHEN` fails by the change's own values could not have fired. Refusing every such write would bar an application that logs into its triggers' log.
@@ -109,7 +109,7 @@ Marks are rows, so both took them back. They are now *owed* in the catalog's row
 3. The note is cleared only once the marks are confirmed by the log. The command names the row's version, and only the row's owner sends it, so no late copy clears a later note.
 4. Writing never lowers a mark, so a note that is set late, or paid twice, changes nothing.
 
-The note holds the marks, and not a position to read them at, since that could expire while the database sleeps. It is bounded at 4,096, and names such a position [for the rest](../../bugs/open/bug-reset-bars-only-some-copies.md). A damaged database's marks are given up, since a restore or a reset is the way out of damage.
+The note holds the marks, and not a position to read them at, since that could expire while the database sleeps. It is bounded at 4,096, and names such a position [for the rest](../../bugs/clients/bug-reset-bars-only-some-copies.md). A damaged database's marks are given up, since a restore or a reset is the way out of damage.
 If a size limit keeps the marks out, pushes fail and pulls go on.
 
 A reset reads the old branch's marks before that branch stops, and a new database of a deleted one's name gets none. So a gateway also [looks in namesakes](../../bugs/open/bug-push-reaches-a-renamed-namesake.md) for a copy that has no mark.

@@ -1,5 +1,6 @@
 # Running a cluster
 
+- [One budget for a compute's memory](a-computes-memory.md)
 - [Moving load without being asked](balance.md)
 - [The cluster's version](cluster-version.md)
 - [Each node confines itself](confinement.md)

@@ -1,5 +1,6 @@
 # Teams
 
+- [A gateway's one budget, and its jobs](a-gateways-budget-and-jobs.md)
 - [A team's window grows while the catalog is quick](a-window-that-grows.md)
 - [What the audit log keeps](audit-queues.md)
 - [Sharing a gateway's connections out](connection-shares.md)
@@ -7,6 +8,7 @@
 - [The console under a new user's hands](console-mistakes-of-use.md)
 - [Tokens that are revoked singly, and the Platform API](keyring.md)
 - [Revoking a team, and sharing its quota](leases-and-reservations.md)
+- [Migrations of one name](migrations-of-one-name.md)
 - [One migration for every tenant](migrations.md)
 - [A whole meter, monthly budgets and the admin's block](monthly-budgets.md)
 - [Pacing a team's management calls](pace-of-calls.md)

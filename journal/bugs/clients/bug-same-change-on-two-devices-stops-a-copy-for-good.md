@@ -1,5 +1,7 @@
 # The same change on two devices stopped a copy for good
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent tester had two clients tick off, or delete, the same task, whose trigger sets a time. The later one's pushes were all refused.
 
 **Cause.** The change does nothing on the server, so its effect is a [stray](../../decisions/clients/pushes.md#triggers).

@@ -1,5 +1,7 @@
 # A push took a text with a date in it for a time
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent tester's trigger set `'closed on ' || date('now')` in a copy, by a value that another client had changed. The push overwrote that client's status, `returned`.
 
 **Cause.** b2e14c4e took any `||` outside a call for a zone's suffix, and any value for an earlier time. A later time is never stale.

@@ -1,5 +1,7 @@
 # A push lacked some of its triggers' effects
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 A new test of [pushes](../../decisions/clients/pushes.md) under kills ended with 1 ledger row of 28 from `@tursodatabase/sync` 0.7.2. `pyturso` 0.8.4 was right.
 
 **Cause.** That client leaves a trigger's change out of its push in an upsert, a `REPLACE` or a statement of several rows. The server's own firing had hidden that, by doubling the rest.

@@ -1,5 +1,7 @@
 # A push overwrote a total of today
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent tester lost another client's part of a total whose trigger had a condition on `date('now')`.
 
 **Cause.** Any column that differed at a later clock counted as volatile, and wasn't compared. Today's total differs tomorrow.

@@ -1,4 +1,6 @@
-# A push dropped a change to a row that a trigger had inserted (open in part)
+# A push dropped a change to a row that a trigger had inserted
+
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
 
 An independent tester's JavaScript copy deleted a task, which a trigger put in a trash under a random key. The copy then edited or purged that row. The push succeeded without that change. With a numbered trash, it deleted another client's row.
 

@@ -1,5 +1,7 @@
 # A push stored a stale value where its trigger gives a time
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent tester's two copies each finished one of an order's two items. The order's `done_at` stayed NULL. A trigger that appended timed entries to an array lost the first copy's.
 
 **Cause.** A column that changes with the clock wasn't compared at all.

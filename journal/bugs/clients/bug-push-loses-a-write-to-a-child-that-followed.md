@@ -1,5 +1,7 @@
 # A push loses a write to a child that followed its parent
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 Found by an independent tester. A child's primary key held an `ON UPDATE CASCADE` reference. The copy, with keys off, renamed the parent and then updated or deleted the child. The push succeeded without that write.
 
 **Cause.** The server moved the child at once. The later step named its old key, and matched no row.

@@ -4,7 +4,7 @@ The journal had it first. A copy beyond the latest 4,096, or one whose first pus
 
 **Cause.** The marks travel in the new branch's row, which is bounded, and are read before the old branch stops.
 
-**Fix.** Such a copy finds no mark, so the gateway [looks in the trash](bug-push-reaches-a-later-namesake.md). The old branch is there, with every mark, for its history window.
+**Fix.** Such a copy finds no mark, so the gateway [looks in the trash](../open/bug-push-reaches-a-later-namesake.md). The old branch is there, with every mark, for its history window.
 
 The gateway then bars the others, up to 250,000, in commits of their own. A restore's note names the position before it, and whichever primary pays the note reads the other marks there.
 

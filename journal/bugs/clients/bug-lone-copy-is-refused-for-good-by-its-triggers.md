@@ -1,4 +1,6 @@
-# The only writer was refused for good by its triggers (open in part)
+# The only writer was refused for good by its triggers
+
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
 
 An independent tester found three sound pushes that [the check of triggers](../../decisions/clients/pushes.md#triggers) refused. A developer found the last two.
 

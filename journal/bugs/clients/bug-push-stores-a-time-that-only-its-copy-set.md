@@ -1,5 +1,7 @@
 # A push stored a time that only its copy's trigger had set
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent tester's copy soft-deleted a task that another client had moved, and closed an order that was no longer shipped.
 
 **Cause.** No note of the time counted as a stray. But one that replaces NULL is a flag.

@@ -1,5 +1,7 @@
 # A pushed upsert fired a trigger for values that it never tried
 
+The code that this describes has since given way to [one rule](../../decisions/clients/one-rule-for-pushes.md).
+
 An independent reader found it with seed 850 of `random_pushes.py`, on a real cluster with one copy. A trigger logs `BEFORE INSERT … WHEN new.name = 9`. The copy upserted a row with the name 0, which changed another column of a row whose name was 9. The push succeeded, and the server had a log row that the copy lacked.
 
 **Cause.** The push has the values that the upsert left. It comes with no effects, so the server runs it as an upsert of those, with its triggers on.
