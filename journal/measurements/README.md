@@ -15,6 +15,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [A lost zone at full count, again](count-again.md)
 - [A deletion's retry and a replaced folder, on real processes](deletions-and-replaced-folders-tested.md)
 - [What the differential test found](differential-test.md)
+- [The drivers under real applications, tested](drivers-under-applications-tested.md)
 - [Earlier figures](earlier-figures.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [The figures of 834c3bd](final-figures.md)

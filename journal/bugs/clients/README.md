@@ -1,15 +1,19 @@
 # Clients and proxies
 
+- [Another task's write was undone with a `with db:` block](bug-another-task-writes-in-a-python-block.md)
 - [Under asyncio, writes joined a transaction that nobody owned](bug-asyncio-keeps-a-transaction-that-nobody-owns.md)
 - [A copy that had created its trigger deleted twice](bug-copy-with-real-triggers-deletes-twice.md)
 - [Celery lost tasks, and Optuna's workers died, because a query began a transaction](bug-dialect-begins-at-a-query.md)
 - [A direct write beside a stamped change stopped a copy (open in part)](bug-direct-write-beside-a-stamped-change-stops-a-copy.md)
 - [One row dated 9999-12-31 failed Django's queries by date](bug-djangos-dates-end-a-day-early.md)
+- [Django's schema editor was refused in a transaction, although keys were off](bug-djangos-schema-editor-is-refused-with-keys-off.md)
 - [Drizzle's `migrate()` with nothing to do stopped every cascade under its token](bug-empty-migration-stops-cascades.md)
 - [`executemany` dropped the rows before an error](bug-executemany-drops-rows.md)
 - [A table that was named like a shadow left the feed, and turned read-only](bug-feed-drops-a-table-named-like-a-shadow.md)
 - [The feed gave two rows one key](bug-feed-gives-two-rows-one-key.md)
 - [Both drivers' feeds waited for ever at a bad certificate](bug-feed-waits-at-a-bad-certificate.md)
+- [`follow` left databases out after a change of token](bug-follow-misses-databases-after-a-change-of-token.md)
+- [`follow --once` ended before it had caught up](bug-follow-once-ends-after-a-pass.md)
 - [An imported Django database got blobs for its hashes](bug-imported-django-hashes-become-blobs.md)
 - [Over 20 transactions deadlocked in the JavaScript driver](bug-javascript-writers-take-every-turn.md)
 - [Knex failed for ever after a failed COMMIT](bug-knex-fails-for-ever-after-a-failed-commit.md)
@@ -24,6 +28,9 @@
 - [Missing effects stop a lone copy (open)](bug-missing-effects-stop-a-lone-copy.md)
 - [Behind nginx, a cut result passed for a whole one](bug-nginx-passes-a-cut-result-as-whole.md)
 - [A copy from 0.3.0 made a trigger's deletion twice](bug-old-copy-deletes-twice.md)
+- [Under older Kysely, the tail of a failed transaction committed alone](bug-old-kysely-commits-a-failed-transactions-tail.md)
+- [One blocked tenant stopped `follow --once` for all](bug-one-blocked-tenant-stops-follow.md)
+- [Tidewell refused to import its own export, for Django's hashes](bug-own-export-is-refused-for-djangos-hashes.md)
 - [A probe hung Python behind nginx](bug-probe-hangs-python-behind-nginx.md)
 - [A pull put a dropped column's value in a new one](bug-pull-fills-a-new-column-from-a-dropped-one.md)
 - [A push dropped a change to a row that a trigger had inserted](bug-push-drops-a-change-to-a-triggers-row.md)
@@ -43,6 +50,7 @@
 - [The Python driver took one request's block for another's](bug-python-counts-its-blocks.md)
 - [A Python program that followed changes under asyncio never exited](bug-python-follower-holds-up-the-exit.md)
 - [The Python driver let SQLite ignore `PRAGMA foreign_keys`](bug-python-ignores-a-pragma.md)
+- [The Python driver refused a block that was inside its own request's](bug-python-refuses-a-block-inside-its-own.md)
 - [The Python driver ran a refused script again over its own temporary rows](bug-python-repeats-a-script-over-temporary-rows.md)
 - [Python's `retry_transaction` let conflicts through](bug-python-retry-gives-up.md)
 - [Python's script was refused after part of it had committed](bug-python-script-is-refused-after-part-committed.md)
@@ -60,6 +68,12 @@
 - [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
 - [The same change was refused for the form of its time (open in part)](bug-same-change-is-refused-for-the-form-of-its-time.md)
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
+- [A screen kept deleted rows of a table without a key](bug-screen-keeps-deleted-rows-without-a-key.md)
+- [A shape of a wide table never loaded](bug-screen-of-a-wide-table-never-loads.md)
+- [A screen loaded again every second under fresh tokens](bug-screen-reloads-under-fresh-tokens.md)
+- [TanStack DB reported a saved write as failed](bug-screen-reports-a-saved-write-as-failed.md)
+- [A screen showed half a transaction](bug-screen-shows-half-a-transaction.md)
+- [A screen stopped for good at a row that was gone](bug-screen-stops-at-a-past-row.md)
 - [A second push drops an edit of a trigger's row (open)](bug-second-push-drops-an-edit-of-a-triggers-row.md)
 - [A transaction that began after a PRAGMA was refused](bug-serverless-begin-after-a-pragma-is-refused.md)
 - [The serverless client committed alone after a drain](bug-serverless-commits-alone-after-a-drain.md)
@@ -78,5 +92,6 @@
 - [The serverless client's straggler committed after a network error](bug-serverless-straggler-commits-after-a-network-error.md)
 - [The serverless client timed out after its first rollback](bug-serverless-times-out-after-its-first-rollback.md)
 - [The serverless client's write timed out after an earlier time-out](bug-serverless-write-times-out-after-a-time-out.md)
+- [A seventh shape froze a page for 20 s](bug-seventh-shape-freezes-a-page.md)
 - [A shape of an imported database had other rows than its query](bug-shape-has-the-wrong-digits.md)
 - [A savepoint's first write committed alone](bug-sqlalchemy-savepoint-commits-its-first-write-alone.md)

@@ -18,6 +18,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
+- [libSQL's embedded replica damages its own file (open)](bug-libsqls-replica-damages-its-own-file.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
@@ -39,6 +40,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
 - [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
+- [On a WebSocket, a repeated `COMMIT` confirms an earlier transaction (open)](bug-repeat-on-a-socket-confirms-an-earlier-commit.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
@@ -47,6 +49,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A restore takes a damaged block that it shares (open in part)](bug-restore-takes-a-damaged-block-that-it-shares.md)
 - [A deletion that was being retried hit a restored bucket](bug-retried-deletion-hits-a-restored-bucket.md)
 - [Children that were put back after a rebuild were doubled](bug-saved-children-are-doubled.md)
+- [A thread's second connection stalls behind its own claims (open)](bug-second-connection-of-a-thread-stalls.md)
 - [A second connection to a replica failed for ever](bug-second-connection-to-a-replica-fails-for-ever.md)
 - [A serverless connection can't write after its first rollback (open)](bug-serverless-cannot-write-after-its-first-rollback.md)
 - [The serverless driver cascades in a migration, and writes past a transaction's end (open)](bug-serverless-compat-cascades-and-writes-alone.md)

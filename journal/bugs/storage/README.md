@@ -7,6 +7,7 @@
 - [A database that recorded a head during every listing was never swept](bug-busy-database-is-never-swept.md)
 - [Five routes let a cache hide damage under a commit](bug-caches-hide-damage-under-commits.md)
 - [A damaged ledger and a branch kept an idle database busy](bug-carried-ledger-keeps-an-idle-database-busy.md)
+- [Cold writers pushed a page server past its budget](bug-cold-writers-push-a-page-server-past-its-budget.md)
 - [Commits that compress well filled a page server's memory](bug-compressible-commits-fill-a-page-server.md)
 - [A copy of a mended upload crashed a node](bug-copy-of-a-mended-upload-crashes-a-node.md)
 - [A copy of a past position took damage that an export had found](bug-copy-takes-damage-that-an-export-has-found.md)

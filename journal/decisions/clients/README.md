@@ -7,6 +7,7 @@
 - [Holding and resending requests at the gateway](gateway-retries.md)
 - [Go's hidden rollback, and names that were ignored](go-and-jdbc.md)
 - [Half transactions: refuse instead of guessing](half-transactions.md)
+- [Each request of HTTP/2 counts as a connection](http2.md)
 - [A driver of our own for JavaScript](javascript-driver.md)
 - [Local copies: a position in two numbers](local-copies.md)
 - [A transaction ends at any sign of a lost request](lost-requests.md)

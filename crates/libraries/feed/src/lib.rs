@@ -9,12 +9,13 @@
 //! | `shape` | writes some of a table's rows as Electric's messages |
 //! | `filter` | has SQLite test a row against a condition |
 //! | `rows` | keeps one table's changes, for all its shapes |
-//! | `json` | writes changes as clients get them |
+//! | `json`, `extent` | writes changes as clients get them, and bounds a shape's bytes |
 //! | `read` | goes through commits and their tables, and stops at a place from which any reader can go on |
 //! | `compare` | the rows in which two trees differ |
-//! | `schema`, `definitions` | the tables at a position, and what SQLite has made of their SQL |
-//! | `scratch` | a connection that works out values as the database does |
+//! | `schema` | the tables at a position |
+//! | `definitions` | what SQLite has made of their SQL |
 //! | `table`, `walk` | a table's columns and key, and a way through one tree |
+//! | `scratch` | a connection that works out values as the database does |
 //! | `pages`, `value` | pages at each position, and the values in records |
 //! | `children` | finds a few pages among an interior page's children |
 //! | `history` | what is read, and how that fails |
@@ -22,6 +23,7 @@
 mod children;
 mod compare;
 mod definitions;
+mod extent;
 mod filter;
 mod history;
 mod json;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use tidewell_core::{Position, Timestamp};
 
+use crate::extent::Extent;
 use crate::json::BYTES_MAX;
 use crate::read::{Change, Sink};
 use crate::scratch::Conventions;
-use crate::shape::Extent;
 use crate::table::{Row, Table};
 use crate::value::Value;
 
