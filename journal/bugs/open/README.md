@@ -40,7 +40,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
 - [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
 - [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
-- [On a WebSocket, a repeated `COMMIT` confirms an earlier transaction (open)](bug-repeat-on-a-socket-confirms-an-earlier-commit.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)
 - [A replica lost writes beside a reader](bug-replica-loses-writes-beside-a-reader.md)
 - [A restart beside a new death stops wakes](bug-restart-beside-a-new-death-stops-wakes.md)
