@@ -49,7 +49,7 @@ pub struct Entry {
     /// How many rows a query had given when something other than SQL stopped it.
     pub cut_at: Option<u64>,
     pub digest: [u8; 32],
-    /// What its last run was billed. The next run pays in its place.
+    /// What it has been billed, which is its longest run.
     pub cpu: Mutex<Duration>,
 }
 

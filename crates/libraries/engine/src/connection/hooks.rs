@@ -123,7 +123,13 @@ impl tidewell_sqlite::Hooks for Hooks {
     }
 
     fn rowid_for(&self, row: i64) -> Option<i64> {
-        self.draw.borrow_mut().as_mut()?.rowid_for(row, &mut self.file.borrow_mut())
+        self.draw.borrow_mut().as_mut()?.rowid_for(row)
+    }
+
+    fn note_new_row(&self, table: &[u8], rowid: i64) {
+        if let Some(above) = self.draw.borrow_mut().as_mut().and_then(|draw| draw.note_stored(table, rowid)) {
+            self.file.borrow_mut().note_gap(above);
+        }
     }
 
     fn lowest_rowid(&self, cookie: [u8; 4], root: u32) -> Option<i64> {

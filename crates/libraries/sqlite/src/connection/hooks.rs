@@ -1,7 +1,8 @@
 //! What a connection asks of its owner.
 
 use std::any::Any;
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr;
 
 use tidewell_sqlite_file::Digits;
 use tidewell_vector::Vector;
@@ -11,6 +12,7 @@ use super::handle::Handle;
 use super::key::Key;
 use crate::codes::SqliteError;
 use crate::memory::Charge;
+use crate::raw::{bytes_of, sys};
 
 /// SQLite calls these from inside a statement. Only [`Self::nearest`] may call SQLite in turn.
 pub trait Hooks: Any + Send {
@@ -42,6 +44,9 @@ pub trait Hooks: Any + Send {
     /// Such an `INSERT` has a row whose rowid the user chose, and `rowid` reads that.
     fn note_given_rowid(&self, rowid: &dyn Fn() -> i64);
 
+    /// A table of the main schema has a new row. It is called only after [`Handle::note_new_rows`].
+    fn note_new_row(&self, table: &[u8], rowid: i64);
+
     /// The lowest rowid that SQLite may choose in the table that has this root under this counter of the schema.
     fn lowest_rowid(&self, cookie: [u8; 4], root: u32) -> Option<i64>;
 
@@ -54,4 +59,27 @@ pub trait Hooks: Any + Send {
         count: usize,
         charge: &mut Charge,
     ) -> Result<Vec<Key>, SqliteError>;
+}
+
+unsafe extern "C" fn changed(
+    handle: *mut c_void,
+    action: c_int,
+    schema: *const c_char,
+    table: *const c_char,
+    rowid: i64,
+) {
+    // SAFETY: `note_new_rows` registered this pointer, and SQLite's strings last for the call.
+    let (handle, schema, table) = unsafe { (&*handle.cast::<Handle>(), bytes_of(schema), bytes_of(table)) };
+    if let (sys::SQLITE_INSERT, Some(b"main"), Some(table)) = (action, schema, table) {
+        handle.hooks.note_new_row(table, rowid);
+    }
+}
+
+impl Handle {
+    /// Says whether its hooks are to hear of each row that is added.
+    pub fn note_new_rows(&self, notes: bool) {
+        let handle = ptr::from_ref(self).cast_mut().cast();
+        // SAFETY: the connection is open and has one owner, and a handle never moves.
+        unsafe { sys::sqlite3_update_hook(self.db, if notes { Some(changed) } else { None }, handle) };
+    }
 }

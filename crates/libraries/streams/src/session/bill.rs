@@ -1,4 +1,5 @@
-//! Bills work that Tidewell runs again only once for its CPU time. The last run pays, and the one before is waived.
+//! Bills work that Tidewell runs again only once for its CPU time. The run before is waived, but a replay pays at least
+//! as much as the run whose answer the client has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +48,15 @@ impl Bill {
     pub fn waive(&mut self, cpu: Duration) {
         self.waived += cpu;
         self.budget.waive_cpu(cpu);
+    }
+
+    /// Ends a replay that began `before`, just after `first` was waived for it. Gives what the two runs are billed.
+    pub fn settle_replay(&mut self, first: Duration, before: Cpu) -> Duration {
+        let second = self.since(before);
+        let unpaid = first.saturating_sub(second);
+        self.waived -= unpaid;
+        self.budget.add_cpu(unpaid);
+        second + unpaid
     }
 
     pub fn waive_since(&mut self, before: Cpu) {

@@ -353,7 +353,8 @@ impl Stream {
     /// Whether the statement answers as it did. The transaction keeps `lock` if it begins to write.
     fn replay(&mut self, entry: &Entry, lock: &mut Option<Box<dyn WriteLock>>) -> Result<bool, Error> {
         fiber::share_thread()?;
-        self.bill.waive(std::mem::take(&mut entry.cpu.lock()));
+        let billed = *entry.cpu.lock();
+        self.bill.waive(billed);
         let cpu_before = self.bill.cpu();
         lock.take().into_iter().for_each(|lock| self.held().file().lend_write_lock(lock));
         let own_random = self.held().hooks().random.replace(Random::replaying(entry.seed).into());
@@ -371,7 +372,7 @@ impl Stream {
             run.attempt(&entry.text, entry.kind, &entry.stmt)
         };
         fiber::set_time(Time::Running);
-        *entry.cpu.lock() = self.bill.since(cpu_before);
+        *entry.cpu.lock() = self.bill.settle_replay(billed, cpu_before);
         let connection = self.held();
         connection.hooks().random.replace(own_random);
         connection.file().check()?;

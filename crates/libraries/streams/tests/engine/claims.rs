@@ -490,6 +490,27 @@ async fn no_row_goes_into_a_gap_whose_upper_rows_were_deleted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_into_one_that_skipped_rows_have_left() {
+    let schema = "CREATE TABLE tags (id INTEGER PRIMARY KEY, name UNIQUE, n); CREATE TABLE log (a);
+        INSERT INTO tags (name) VALUES ('old'); INSERT INTO log (rowid) VALUES (500)";
+    let trigger = "CREATE TRIGGER noting BEFORE INSERT ON tags BEGIN INSERT INTO log VALUES (1); END";
+    // With no skipped row before the new ones there is no gap, and the next rowid is SQLite's.
+    for (names, next) in [("('old'), ('old'), ('a'), ('b')", "4"), ("('a'), ('b'), ('old'), ('old')", "2")] {
+        for action in ["NOTHING", "UPDATE SET n = 1"] {
+            let insert = format!("INSERT INTO tags (name) VALUES {names} ON CONFLICT DO {action}");
+            let ways: [&[&str]; 2] = [&[BEGIN, &insert, "COMMIT"], &[BEGIN, "COMMIT", &insert]];
+            for (way, more) in ways.into_iter().flat_map(|way| [(way, "SELECT 1"), (way, trigger)]) {
+                let db = TestDb::new(&format!("{schema}; {more}")).await;
+                begun(&db, way).await;
+                db.stream().ok("DELETE FROM tags WHERE id > 1").await;
+                let given = db.stream().ok("INSERT INTO tags (name) VALUES ('c') RETURNING id").await;
+                assert_eq!(given, next, "{way:?} after {more}");
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic = "a gap was filled"]
 async fn nor_does_one_after_a_wake() {
     let woken = TestDb::on(with_a_deleted_row_above_a_gap().await.storage, |_| {});

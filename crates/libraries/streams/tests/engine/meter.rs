@@ -116,3 +116,28 @@ async fn a_replay_is_billed_in_place_of_its_first_run() {
         assert!(replays > 0 && (0.2..0.85).contains(&share), "{begin}: {share} of {replays} replays' time");
     }
 }
+
+#[tokio::test]
+async fn a_short_replay_leaves_a_long_first_run_billed() {
+    const ROWS: u64 = 500_000;
+    for (cached, replay) in [(ROWS, "the same answer"), (1, "a conflict")] {
+        let db = TestDb::new("CREATE TABLE t (a); CREATE TABLE cache AS SELECT NULL AS a").await;
+        let (before, mut stream) = (db.database.cpu_time(), db.stream());
+        stream.ok("BEGIN").await;
+        stream.ok(&format!("{} SELECT coalesce(a, (SELECT max(i) FROM n)) FROM cache", numbers(ROWS))).await;
+        let used = stream.report().cpu;
+        db.stream().ok(&format!("UPDATE cache SET a = {cached}")).await;
+        assert_eq!(stream.run(Stmt::new("INSERT INTO t VALUES (1)")).await.is_ok(), cached == ROWS);
+        let billed = db.database.cpu_time() - before;
+        assert!(stream.report().replays > 0 && billed > used / 2, "{replay}: {billed:?} of {used:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic = "ranked rows were not counted"]
+async fn a_search_reads_all_the_rows_that_it_ranks() {
+    let fill = format!("{} INSERT INTO notes SELECT 'word' FROM n", numbers(500));
+    let db = TestDb::new(&format!("CREATE VIRTUAL TABLE notes USING fts5 (body); {fill}")).await;
+    let query = async { db.stream().ok("SELECT rowid FROM notes('word') ORDER BY rank LIMIT 3").await };
+    assert!(counted(&db, query).await.rows_read >= 500, "ranked rows were not counted");
+}

@@ -16,7 +16,7 @@ use tidewell_hrana::Error;
 
 pub use self::plan::{Numbering, Plan, Plans};
 use crate::connection::Connection;
-use crate::files::DatabaseFile;
+use crate::policy::digest_of_name;
 
 /// The rowids that one statement reserved.
 #[derive(Clone, Default)]
@@ -44,6 +44,8 @@ pub struct Draw {
     pub has_journal: bool,
     /// The next rowid must be above this.
     floor: Option<i64>,
+    /// A row leaves no gap if it follows this. It lags `floor` after rows that took a rowid and were not added.
+    highest_stored: i64,
     /// The last row that took one. SQLite asks a second time for a `BEFORE` trigger.
     last: Option<(i64, i64)>,
     /// A replay couldn't give some row the rowid that it had.
@@ -71,14 +73,17 @@ impl Draw {
             is_replay: replayed.is_some(),
             has_journal: plan.has_journal,
             floor,
+            highest_stored: floor.unwrap_or(0),
             last: None,
             has_failed: false,
         }));
+        connection.handle().note_new_rows(reusing_root.is_some());
         Ok(rewritten)
     }
 
     /// Due after it. `None` if a replay's rows didn't get their rowids.
     pub fn end(connection: &Connection) -> Option<Reserved> {
+        connection.handle().note_new_rows(false);
         connection.file().settle_gap(connection.handle().counters().changes > 0);
         match connection.hooks().draw.take() {
             Some(draw) => (!draw.has_failed).then_some(draw.reserved),
@@ -94,8 +99,19 @@ impl Draw {
         }
     }
 
+    /// Some table has a new row. Gives that with the table's root, if its reserved rowid has left a gap below it.
+    pub fn note_stored(&mut self, table: &[u8], rowid: i64) -> Option<(u32, i64)> {
+        if Table(digest_of_name(table)) != self.table {
+            return None;
+        }
+        let is_reserved = || self.reserved.rowids.binary_search_by_key(&rowid, |(_, rowid)| *rowid).is_ok();
+        let is_above_gap = rowid.saturating_sub(1) > self.highest_stored && is_reserved();
+        self.highest_stored = self.highest_stored.max(rowid);
+        self.reusing_root.zip(is_above_gap.then_some(rowid))
+    }
+
     /// `None` leaves the choice to SQLite.
-    pub fn rowid_for(&mut self, row: i64, file: &mut DatabaseFile) -> Option<i64> {
+    pub fn rowid_for(&mut self, row: i64) -> Option<i64> {
         if let Some((_, rowid)) = self.last.filter(|(last, _)| *last == row) {
             return Some(rowid);
         }
@@ -109,10 +125,6 @@ impl Draw {
                 .inspect(|rowid| rowids.push((row, *rowid)))
         };
         self.has_failed |= self.is_replay && rowid.is_none();
-        if let Some(above) = self.reusing_root.zip(rowid.filter(|rowid| rowid - 1 > self.floor.unwrap_or(0)))
-        {
-            file.note_gap(above);
-        }
         self.floor = self.floor.max(rowid);
         self.last = rowid.map(|rowid| (row, rowid));
         rowid
