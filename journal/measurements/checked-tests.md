@@ -177,3 +177,13 @@ Someone who hadn't written them read these, and ran both forms of the generator.
 | a write that starts with `WITH` is stored at once | The behaviour changed on purpose, to that of `sqlite3`. As strict: it asserts the rollback in a block, the row outside one, and the count |
 | a program's `BEGIN` after a query raises | The behaviour changed on purpose. As strict, and its later assertions are unchanged |
 | the fault run takes "nothing was sent" for unsent | Stricter, since such a write must be absent. It holds for a `COMMIT` because a repeat that can't be sent leaves the first doubt as the error. Read, and not run |
+
+## The serial model's gaps of rowids
+
+Someone who hadn't written it read this, and ran it on seeds 0 to 69.
+
+| change | verdict |
+| --- | --- |
+| `serial.rs` gives an unreserved insert the rowid above the table's last gap | As strict, and stricter in one way. It still predicts that rowid exactly, and with no gap it is SQLite's. It also asserts that no reserved rowid lies in a gap. No other assertion, seed or statement has changed. Like the engine, the model keeps a gap that `ROLLBACK TO` has undone. No insert of several rows skips one there, so it missed [that bug](../bugs/transactions/bug-skipped-rows-leave-a-gap-that-is-filled.md) |
+
+Seed 19 agrees with SQLite too, but meets no conflict, and so fails the test's last assertion. It does that in a build from before the change as well. CI runs seeds 0 to 9.
