@@ -22,6 +22,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The first whole run with footholds, deep stacks and the feed](first-runs-with-footholds.md)
 - [An independent test of footholds and single leaves](footholds-tested.md)
 - [The whole, at full size](full-size.md)
+- [Gaps of rowids, the meter and a compute's memory, tested](gaps-meter-and-compute-memory-tested.md)
 - [Hot writers on many machines](hot-writers-on-many-machines.md)
 - [The disk cache, the fill and deep stacks, tested on real processes](hot-writers-tested.md)
 - [Every route and function, on large inputs](large-inputs.md)

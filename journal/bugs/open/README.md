@@ -7,6 +7,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A writer commits above a hole](bug-commits-above-a-hole.md)
 - [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
 - [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
+- [A crowd of readers fails on a small compute](bug-crowd-of-readers-fails-on-a-small-compute.md)
 - [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)
 - [Django erased blobs and dropped saves over HTTP (open in part)](bug-django-erases-blobs-over-http.md)
 - [Wrong values that arise inside the drivers (open)](bug-drivers-give-wrong-values.md)
@@ -38,6 +39,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [`turso-serverless` loses its writes under `autocommit` (open)](bug-python-serverless-ignores-autocommit.md)
 - [Python swapped the numbers of a `LIMIT` (open in part)](bug-python-swaps-limit-and-offset.md)
 - [Python's transaction is aborted behind HAProxy (open by default)](bug-python-transaction-is-aborted-behind-haproxy.md)
+- [The rows that a search ranks are not counted](bug-ranked-rows-are-not-counted.md)
 - [A rebuild couldn't name the deletions, renames and branches that it undid](bug-rebuild-cannot-name-what-it-undoes.md)
 - [A rebuild lost the record of a token, an export and a restore](bug-rebuild-loses-the-record-of-a-restore.md)
 - [JavaScript's replica couldn't write with named arguments](bug-replica-cannot-write-with-named-arguments.md)

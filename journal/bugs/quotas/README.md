@@ -40,6 +40,7 @@
 - [A rollback under a block kept the write lock](bug-rollback-under-a-block-keeps-the-lock.md)
 - [A block just after a lift had no grace](bug-second-block-has-no-grace.md)
 - [A shape's scans escaped every budget](bug-shapes-scan-for-free.md)
+- [A short replay made a costly query free](bug-short-replay-makes-a-query-free.md)
 - [A team's sleeping databases were followed only two at a time](bug-sleeping-screens-are-refused.md)
 - [Slow schemas stalled other teams' transfers](bug-slow-schemas-stall-others-transfers.md)
 - [Idle streams took four times the limit for sockets](bug-socket-streams-pass-their-limit.md)

@@ -40,6 +40,7 @@
 - [An error from the schema did not bind its transaction](bug-schema-error-escapes-the-snapshot.md)
 - [A script conflicted over what it was not told](bug-script-conflicts-over-what-it-was-not-told.md)
 - [A SELECT that writes was never replayed](bug-select-that-writes-is-never-replayed.md)
+- [Skipped rows left a gap of rowids that was filled](bug-skipped-rows-leave-a-gap-that-is-filled.md)
 - [A snapshot outlived its transaction](bug-snapshot-outlives-its-transaction.md)
 - [A used baton ran without a limit](bug-stale-baton-runs-without-a-limit.md)
 - [A statement that was prepared before `BEGIN` ended its transaction](bug-statement-prepared-before-begin-ends-the-transaction.md)
