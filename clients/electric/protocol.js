@@ -148,6 +148,8 @@ await run([
 await run(["DELETE FROM todos WHERE id > 10"]);
 answer = await ask(answer.next, token);
 assert.deepEqual([answer.changes.length, answer.isCurrent], [1, false]);
+// This digit keeps the next call from waiting.
+assert.match(answer.next.offset, /^\d+_0/);
 answer = await ask(answer.next, token);
 assert.deepEqual([answer.changes, answer.body[0].headers.control, answer.isCurrent], [[], "snapshot-end", true]);
 

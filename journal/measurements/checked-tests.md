@@ -187,3 +187,13 @@ Someone who hadn't written it read this, and ran it on seeds 0 to 69.
 | `serial.rs` gives an unreserved insert the rowid above the table's last gap | As strict, and stricter in one way. It still predicts that rowid exactly, and with no gap it is SQLite's. It also asserts that no reserved rowid lies in a gap. No other assertion, seed or statement has changed. Like the engine, the model keeps a gap that `ROLLBACK TO` has undone. No insert of several rows skips one there, so it missed [that bug](../bugs/transactions/bug-skipped-rows-leave-a-gap-that-is-filled.md) |
 
 Seed 19 agrees with SQLite too, but meets no conflict, and so fails the test's last assertion. It does that in a build from before the change as well. CI runs seeds 0 to 9.
+## A cursor's owner, and two tests of feeds
+
+Someone who hadn't written these read them, and [tried the product](screens-and-http2-tested.md).
+
+| change | verdict |
+| --- | --- |
+| `Cursor::owned_if_at` | Sound. It vouches only for a cursor with no unfinished part, at a tip that was found after the token was shown. A snapshot at that tip would give the token the same cursor, so it gains nothing. That holds for an unsigned cursor too, and a rename changes the digest. The former owner's digest stays only until another token catches up |
+| `a_change_behind_a_pass…` requires `more` at the end of a pass | Stricter. The same names are required in the same answers, and the answer that leaves a change untold must say so |
+| protocol.js's answer that stops short ends between two transactions | Weaker in one point. Its `snapshot-end` proved that the next call hadn't waited, but every current answer has that now. This reader added a check of the offset's digit that forbids the wait. Nothing checks that the gateway heeds it. If it didn't, a screen would be 2 s late |
+| `a_read_only_token_follows_just_what_it_reaches…` failed once, and its message was lost | The likely cause is gone, but this is an inference. Before b432a85c a gateway served before it had synced the cluster's version to its disk. The list asked the catalog about version 9, but took version 10 from the gateway. So a slow disk would leave the cursor without its digest, and fail just the check for 410. A gateway learns the version before it answers now |

@@ -28,7 +28,7 @@ use crate::routing::Meant;
 pub const PROTOCOL: &[u8] = b"h2";
 
 const STREAMS_MAX: u32 = 256;
-/// What a client may send ahead for one request. A connection has twice this, so an upload that waits holds up no other.
+/// What a client may send ahead for one request. A connection has this for each, so uploads that wait hold up no other.
 const WINDOW_BYTES: u32 = 256 << 10;
 const UNSENT_BYTES_A_STREAM: usize = 32 << 10;
 
@@ -36,9 +36,13 @@ impl Site {
     pub(super) async fn serve_http2(&self, socket: impl Duplex, place: &Arc<Place>) -> Option<()> {
         let handshake = Builder::new()
             .max_concurrent_streams(STREAMS_MAX)
+            // Past this `h2` ends the connection, and a browser then sends the other requests again, though they may have run.
+            .max_pending_accept_reset_streams(STREAMS_MAX as usize)
             .max_header_list_size(HEAD_BYTES_MAX as u32)
             .initial_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .initial_connection_window_size(STREAMS_MAX * WINDOW_BYTES)
+            // By default it follows the connection's window, which would let one request fill 32 MiB with tiny frames.
+            .data_frame_budget(WINDOW_BYTES as usize)
             .max_send_buffer_size(UNSENT_BYTES_A_STREAM)
             .handshake(socket);
         let mut connection = timeout(self.gateway.bodies.stall_time, handshake).await.ok()?.ok()?;

@@ -1,10 +1,13 @@
 //! HTTP/2, which a gateway offers under TLS.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::http;
 use h2::client::{ResponseFuture, SendRequest};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tidewell_testkit::{Cluster, eventually};
 use tokio::net::TcpStream;
@@ -20,7 +23,7 @@ use crate::start;
 struct Browser {
     requests: SendRequest<Bytes>,
     token: String,
-    _gateway: Child,
+    gateway: Child,
 }
 
 impl Browser {
@@ -52,7 +55,7 @@ impl Browser {
             .as_str()
             .unwrap()
             .to_owned();
-        let browser = Self { requests, token, _gateway: gateway };
+        let browser = Self { requests, token, gateway };
         eventually("it serves", async || read(browser.send("changes", None).await).await.0 == 200).await;
         browser
     }
@@ -124,4 +127,42 @@ async fn a_teams_requests_count_as_its_connections_and_an_unread_answer_is_given
         while body.data().await.expect("the stream is reset before its end").is_ok() {}
     }
     await_connections(&cluster, 1.0).await;
+}
+
+#[tokio::test]
+async fn requests_that_are_cancelled_while_the_gateway_stalls_end_no_other() {
+    let cluster = start(&["--gateways", "2"]).await;
+    let browser = Browser::open(&cluster).await;
+    let kept = browser.polls(1).await.remove(0);
+    let gateway = Pid::from_raw(browser.gateway.id().unwrap() as i32);
+    kill(gateway, Signal::SIGSTOP).unwrap();
+    // The client's task gets a turn to send the requests, and then one to send their resets.
+    let cancelled = futures::future::join_all((0..100).map(|_| browser.send("changes", None))).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    drop(cancelled);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    kill(gateway, Signal::SIGCONT).unwrap();
+    let insert = json!({"stmt": {"sql": "INSERT INTO t VALUES (1)"}});
+    assert_eq!(read(browser.send("v1/execute", Some(insert)).await).await.0, 200);
+    assert_eq!(read(kept).await.1["transactions"][0]["changes"][0]["after"]["x"], 1);
+}
+
+#[tokio::test]
+async fn imports_that_wait_for_a_turn_hold_up_none_that_has_one() {
+    let cluster = start(&["--gateways", "2"]).await;
+    let (browser, api) = (Browser::open(&cluster).await, cluster.api());
+    let team = api.post("teams", json!({"name": "acme"})).await;
+    api.database("shop").run("INSERT INTO t VALUES (zeroblob(3000000))").await;
+    let file = Bytes::from(api.export("shop").await.unwrap());
+    let import = async |number| {
+        let request =
+            http::Request::put(format!("https://localhost/api/v1/databases/db-{number}/file?closed=true"))
+                .header("authorization", format!("Bearer {}", team["token"].as_str().unwrap()));
+        let mut requests = browser.requests.clone().ready().await.unwrap();
+        let (answer, mut stream) = requests.send_request(request.body(()).unwrap(), false).unwrap();
+        stream.send_data(file.clone(), true).unwrap();
+        read(answer).await.0
+    };
+    // A team has eight turns.
+    assert_eq!(futures::future::join_all((0..14).map(import)).await, [201; 14]);
 }
