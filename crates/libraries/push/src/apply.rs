@@ -8,7 +8,7 @@ use tidewell_hrana::{Error, Stmt, StmtResult};
 use tidewell_sql_text::{Kind, TableChange, only_statement};
 use tidewell_sqlite::sys::{SQLITE_DELETE, SQLITE_INSERT};
 
-use crate::change::{self, Change, sql_of, with_clause};
+use crate::change::{self, Change, Identity, sql_of, with_clause};
 use crate::pushing::Pushing;
 use crate::refusal::refusal;
 use crate::rowids;
@@ -94,9 +94,10 @@ impl<'r> Changes<'r> {
 
     fn delete(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
         let Self { request, pushing: Pushing { lag, displaced, deletions, .. }, triggers, .. } = self;
-        let (name, row) = (&change.table, change.old_identity(&table.key));
-        row.map_or(Ok(()), |row| lag.lock().require_not_spared(name, row))?;
-        request.between_steps(|connection| displaced.note(connection, triggers, (change, stmt), row))?;
+        let (name, old) = (&change.table, change.old_identity(table));
+        old.map_or(Ok(()), |it| lag.lock().require_not_spared(name, it.row))?;
+        let slot = old.map(|it| it.slot);
+        request.between_steps(|connection| displaced.note(connection, triggers, (change, stmt), slot))?;
         let result = request.execute(stmt)?;
         request.require_transaction()?;
         if result.affected_row_count > 0 {
@@ -105,19 +106,18 @@ impl<'r> Changes<'r> {
             let spare = |table: &str, key: &[_]| lag.lock().note_spared(table, key);
             request.between_steps(|connection| for_each_child(connection, change, spare))?;
         }
-        row.map_or(Ok(()), |row| lag.lock().note_deletion(name, row))?;
+        old.map_or(Ok(()), |it| lag.lock().note_deletion(name, it.row, it.slot))?;
         Ok(result)
     }
 
     fn update(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
-        let (name, old, new) =
-            (&change.table, change.old_identity(&table.key), change.new_identity(&table.key));
+        let (name, old, new) = (&change.table, change.old_identity(table), change.new_identity(table));
         self.rule_out_a_replace(change, stmt, new)?;
         let (request, lag) = (&mut *self.request, &self.pushing.lag);
         if let Some(new) = new.filter(|_| new != old) {
-            lag.lock().take_key(name, new)?;
+            lag.lock().take_key(name, new.row, new.slot)?;
         }
-        let Some(row) = old.filter(|&row| lag.lock().knows(name, row)) else {
+        let Some(row) = old.map(|it| it.row).filter(|&row| lag.lock().knows(name, row)) else {
             return request.execute(&with_clause(stmt, "ABORT"));
         };
         if change.gives_any(&table.set_by_actions) {
@@ -136,13 +136,15 @@ impl<'r> Changes<'r> {
     }
 
     fn insert(&mut self, change: &Change<'_>, stmt: &Stmt, table: &Table) -> Result<StmtResult, Error> {
-        let (name, identity) = (&change.table, change.new_identity(&table.key));
+        let (name, identity) = (&change.table, change.new_identity(table));
         self.rule_out_a_replace(change, stmt, identity)?;
         let Self { request, pushing: Pushing { lag, .. }, triggers, .. } = self;
         // An application's own upsert says what it means.
         let Some(plain) = change.as_plain_insert(stmt) else { return request.execute(stmt) };
         // Where nothing can tell which columns are set, setting them all is the same.
-        let Some(row) = identity.filter(|&row| triggers.bear_on(name) || lag.lock().knows(name, row)) else {
+        let is_known = |it: &Identity| [it.row, it.slot].iter().any(|&hash| lag.lock().knows(name, hash));
+        let Some(Identity { row, slot }) = identity.filter(|it| triggers.bear_on(name) || is_known(it))
+        else {
             return request.execute(&with_clause(stmt, "ABORT"));
         };
         match request.between_steps(|connection| change.differences(connection, &table.key))? {
@@ -150,15 +152,26 @@ impl<'r> Changes<'r> {
                 Upsert { change, key: &table.key, row, differing }.run(*request, triggers, lag)
             }
             _ => {
-                lag.lock().take_key(name, row)?;
-                request.execute(&with_clause(&Stmt { sql: Some(plain.into()), ..stmt.clone() }, "ABORT"))
+                lag.lock().take_key(name, row, slot)?;
+                let result = request
+                    .execute(&with_clause(&Stmt { sql: Some(plain.into()), ..stmt.clone() }, "ABORT"))?;
+                if result.affected_row_count == 0 && triggers.on(name).may_skip {
+                    lag.lock().note_skipped(name, row)?;
+                }
+                Ok(result)
             }
         }
     }
 
-    fn rule_out_a_replace(&mut self, write: &Change<'_>, stmt: &Stmt, row: Option<u64>) -> Result<(), Error> {
+    fn rule_out_a_replace(
+        &mut self,
+        write: &Change<'_>,
+        stmt: &Stmt,
+        new: Option<Identity>,
+    ) -> Result<(), Error> {
         let Self { request, pushing, triggers, .. } = self;
-        let deleted = request.between_steps(|it| pushing.displaced.judge(it, triggers, write, row))?;
+        let slot = new.map(|it| it.slot);
+        let deleted = request.between_steps(|it| pushing.displaced.judge(it, triggers, write, slot))?;
         deleted.map_or(Ok(()), |deleted| {
             self.with_only(Effects::None, |it| deleted.require_no_conflict(it.request, &write.table, stmt))
         })

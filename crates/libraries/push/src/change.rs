@@ -9,8 +9,19 @@ use tidewell_hrana::{Error, Stmt, Value, to_json};
 use tidewell_sql_text::{TableName, Tokens, quoted, tokens};
 use tidewell_sqlite::sys;
 
+use crate::table::Table;
+
 /// A column, and its value.
 type Part<'a> = (String, &'a Value);
+
+/// The hashes of a row's key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Identity {
+    /// Of its exact values, as an effect names it.
+    pub row: u64,
+    /// The same for all keys that the table takes for equal, such as `a` and `A` under `NOCASE`.
+    pub slot: u64,
+}
 
 /// What is done to one row.
 pub struct Change<'a> {
@@ -71,23 +82,25 @@ impl<'a> Change<'a> {
         self.key.iter().find(|it| it.0 == column).map(|it| it.1)
     }
 
-    /// The hash of the row that it names, in a table with this primary `key`.
-    pub fn old_identity(&self, key: &[String]) -> Option<u64> {
-        self.identity(key, |column| self.named(column))
+    /// The row that it names.
+    pub fn old_identity(&self, table: &Table) -> Option<Identity> {
+        self.identity(table, |column| self.named(column))
     }
 
     /// The same, once it has run. An inserted key with a NULL conflicts with none, so it names no row.
-    pub fn new_identity(&self, key: &[String]) -> Option<u64> {
-        self.identity(key, |column| {
+    pub fn new_identity(&self, table: &Table) -> Option<Identity> {
+        self.identity(table, |column| {
             self.given(column).filter(|it| **it != Value::Null).or(self.named(column))
         })
     }
 
-    fn identity(&self, key: &[String], value: impl Fn(&str) -> Option<&'a Value>) -> Option<u64> {
-        match key {
-            [] => Some(hash(&[Value::Integer(self.rowid()?)])),
-            _ => Some(hash(&key.iter().map(|it| value(it)).collect::<Option<Vec<_>>>()?)),
-        }
+    fn identity(&self, table: &Table, value: impl Fn(&str) -> Option<&'a Value>) -> Option<Identity> {
+        let key: Vec<_> = match &table.key[..] {
+            [] => vec![Value::Integer(self.rowid()?)],
+            key => key.iter().map(|it| value(it).cloned()).collect::<Option<_>>()?,
+        };
+        let (row, folded) = (hash(&key), table.fold(&key));
+        Some(Identity { row, slot: if folded == key { row } else { hash(&folded) } })
     }
 
     /// Reads some columns of the row that has this `key`.

@@ -35,7 +35,7 @@ pub struct Deleted {
 }
 
 struct Row {
-    identity: Option<u64>,
+    slot: Option<u64>,
     deletion: Stmt,
     /// Absent if the server had no such row, or if nothing needs them.
     values: Option<Vec<Value>>,
@@ -61,7 +61,7 @@ impl Displaced {
         connection: &Connection,
         triggers: &Triggers,
         (deletion, stmt): (&Change<'_>, &Stmt),
-        identity: Option<u64>,
+        slot: Option<u64>,
     ) -> Result<(), Error> {
         let table = &deletion.table;
         let needs_values = triggers.on(table).can_tell_a_replace || self.may_have_new_columns;
@@ -80,12 +80,12 @@ impl Displaced {
             false => None,
         };
         let _memory = connection.hold(to_json(&(stmt, &values)).len())?;
-        deleted.rows.push_back(Row { identity, deletion: stmt.clone(), values, _memory });
+        deleted.rows.push_back(Row { slot, deletion: stmt.clone(), values, _memory });
         deleted.rows.drain(..deleted.rows.len().saturating_sub(deleted.rows_max));
         Ok(())
     }
 
-    /// Due before any other change, whose row will have this `identity`. Gives the rows that it needs a trial against.
+    /// Due before any other change, whose row will have this `slot`. Gives the rows that it needs a trial against.
     ///
     /// The copy's own cascades may come between a deletion and its write, but those insert nothing.
     pub fn judge(
@@ -93,7 +93,7 @@ impl Displaced {
         connection: &Connection,
         triggers: &Triggers,
         write: &Change<'_>,
-        identity: Option<u64>,
+        slot: Option<u64>,
     ) -> Result<Option<Deleted>, Error> {
         let (table, inserts) = (&write.table, write.key.is_empty());
         let deleted = self.tables.remove(table);
@@ -102,9 +102,7 @@ impl Displaced {
         }
         let Some(deleted) = deleted else { return Ok(None) };
         let can_tell = triggers.on(table).can_tell_a_replace;
-        if let Some(old) =
-            deleted.rows.iter().rfind(|it| inserts && identity.is_some() && it.identity == identity)
-        {
+        if let Some(old) = deleted.rows.iter().rfind(|it| inserts && slot.is_some() && it.slot == slot) {
             if can_tell || self.may_be_replayed && triggers.bear_on(table) {
                 return Err(refusal(format_args!(
                     "it deletes a row of {table} and inserts its key again, which may have been an upsert or a REPLACE, and \

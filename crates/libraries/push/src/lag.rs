@@ -39,9 +39,9 @@ pub struct Lag {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Part {
-    /// An effect has removed it, and the copy still has it.
+    /// An effect has removed it or skipped its insert, and the copy still has it.
     Removed,
-    /// The copy has deleted it, and actions have reached other rows for that.
+    /// The copy has deleted it, and actions have reached other rows for that. This one goes by the row's *slot*.
     Deleted,
     /// The copy has deleted its parent, which a trigger has kept.
     Spared,
@@ -116,12 +116,14 @@ impl Lag {
         let now = self.now;
         let fresh = || {
             self.notes += 1;
-            if is_action {
-                *self.unrepeated.entry(now).or_default() += 1;
-            }
-            Note { first: now, last: now, is_action, value }
+            Note { first: now, last: 0, is_action, value }
         };
-        self.tables.entry(table.to_owned()).or_default().entry(place).or_insert_with(fresh).last = now;
+        let note = self.tables.entry(table.to_owned()).or_default().entry(place).or_insert_with(fresh);
+        // A place that an earlier change has noted counts too. The copy can never repeat that write, so the count stays.
+        if is_action && note.last != now {
+            *self.unrepeated.entry(now).or_default() += 1;
+        }
+        note.last = now;
         self.reservation.resize(self.notes * NOTE_BYTES)
     }
 
@@ -147,13 +149,13 @@ impl Lag {
     }
 
     /// Due after a deletion has run.
-    pub fn note_deletion(&mut self, table: &str, row: u64) -> Result<(), Error> {
+    pub fn note_deletion(&mut self, table: &str, row: u64, slot: u64) -> Result<(), Error> {
         let cause = self.get(table, (row, Part::Removed)).map_or(self.now, |it| it.first);
         for part in Vec::from_iter(self.parts(table, row)) {
             self.settle(table, (row, part));
         }
         let fits = self.unrepeated.get(&cause) <= Some(&0)
-            || self.note(table, (row, Part::Deleted), false, cause.into());
+            || self.note(table, (slot, Part::Deleted), false, cause.into());
         fits.then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
     }
 
@@ -161,6 +163,10 @@ impl Lag {
         self.note(table, (hash(&key), Part::Spared), false, 0)
             .then_some(())
             .ok_or_else(SqliteError::out_of_memory)
+    }
+
+    pub fn note_skipped(&mut self, table: &str, row: u64) -> Result<(), SqliteError> {
+        self.note(table, (row, Part::Removed), false, 0).then_some(()).ok_or_else(SqliteError::out_of_memory)
     }
 
     /// Due before a deletion, and before an update of a reference.
@@ -177,16 +183,16 @@ impl Lag {
     pub fn require_not_removed(&self, table: &str, row: u64) -> Result<(), Error> {
         self.get(table, (row, Part::Removed)).map_or(Ok(()), |_| {
             Err(refusal(format_args!(
-                "it writes a row of {table} that an earlier change has removed, by a cascade or a trigger. {START_AFRESH}. \
-                 Give a child its new parent before you delete the old one"
+                "it writes a row of {table} that an earlier change has removed, by a cascade or a trigger, or whose insert a \
+                 trigger has skipped. {START_AFRESH}. Give a child its new parent before you delete the old one"
             )))
         })
     }
 
     /// Due before a change gives a row this key.
-    pub fn take_key(&mut self, table: &str, row: u64) -> Result<(), Error> {
+    pub fn take_key(&mut self, table: &str, row: u64, slot: u64) -> Result<(), Error> {
         self.require_not_removed(table, row)?;
-        let deleted = self.settle(table, (row, Part::Deleted));
+        let deleted = self.settle(table, (slot, Part::Deleted));
         if deleted.is_some_and(|it| self.unrepeated.get(&(it.value as u32)) > Some(&0)) {
             return Err(refusal(format_args!(
                 "a key of {table} goes and comes back, as in a REPLACE or an upsert that a pull has replayed, and has \

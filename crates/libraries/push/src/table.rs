@@ -12,6 +12,8 @@ use crate::change::{Change, list};
 pub struct Table {
     /// Its primary key, in the order of its columns.
     pub key: Vec<String>,
+    /// The collation of each of those columns, in upper case. Empty if the key is the rowid.
+    collations: Vec<String>,
     /// Its columns that an `ON DELETE` action sets.
     pub set_by_actions: Vec<String>,
     pub has_cascade: bool,
@@ -23,15 +25,36 @@ fn key_of(connection: &Connection, table: &str) -> Result<Vec<String>, Error> {
     Ok(column_names(&columns))
 }
 
+fn collations_of(connection: &Connection, table: &str) -> Result<Vec<String>, Error> {
+    let indexes = inspect(connection, "main", "index_list", table)?;
+    let Some(index) = indexes.iter().find(|it| text(&it[3]) == "pk") else { return Ok(Vec::new()) };
+    let mut columns = inspect(connection, "main", "index_xinfo", &text(&index[1]))?;
+    columns.retain(|column| column[5].as_integer() == Some(1));
+    columns.sort_by_key(|column| column[1].as_integer());
+    Ok(columns.iter().map(|column| text(&column[4]).to_ascii_uppercase()).collect())
+}
+
 impl Table {
     pub fn of(connection: &Connection, name: &str) -> Result<Self, Error> {
         let references = inspect(connection, "main", "foreign_key_list", name)?;
         let set = references.iter().filter(|it| text(&it[6]).starts_with("SET"));
         Ok(Self {
             key: key_of(connection, name)?,
+            collations: collations_of(connection, name)?,
             set_by_actions: set.map(|it| text(&it[3]).to_ascii_lowercase()).collect(),
             has_cascade: references.iter().any(|it| text(&it[6]) == "CASCADE"),
         })
+    }
+
+    /// Gives one form to all keys that compare as equal.
+    pub fn fold(&self, key: &[Value]) -> Vec<Value> {
+        let fold = |(at, value): (usize, &Value)| match (value, self.collations.get(at).map(String::as_str)) {
+            (Value::Text(text), Some("NOCASE")) => text.to_ascii_lowercase().into(),
+            (Value::Text(text), Some("RTRIM")) => text.trim_end_matches(' ').into(),
+            (&Value::Float(real), _) if real == (real as i64) as f64 => Value::Integer(real as i64),
+            _ => value.clone(),
+        };
+        key.iter().enumerate().map(fold).collect()
     }
 }
 

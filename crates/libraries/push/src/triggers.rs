@@ -210,12 +210,14 @@ impl Triggers {
     /// Adds the cure to a change's error, if a trigger may have meant to resolve that conflict.
     pub fn explain(&self, mut error: Error) -> Error {
         let resolver = self.tables.iter().find(|it| it.1.resolves_conflicts).map(|it| it.0);
-        let is_conflict =
-            error.code.starts_with(code::SQLITE_CONSTRAINT) && error.message.contains("constraint failed: ");
+        // A virtual table names no constraint.
+        let is_conflict = error.code.starts_with(code::SQLITE_CONSTRAINT)
+            && (error.message.contains("constraint failed: ") || error.message == "constraint failed");
         if let Some(table) = resolver.filter(|_| is_conflict) {
             error.message += &format!(
                 ". A push can't follow OR IGNORE or REPLACE in a trigger, as on {table}, since its own clause isn't sent and \
-                 would override that. If the conflict is that trigger's, write it with ON CONFLICT on the server, and push again"
+                 would override that. If the conflict is that trigger's, write it on the server with ON CONFLICT, or as a \
+                 DELETE and an INSERT, and push again"
             );
         }
         error

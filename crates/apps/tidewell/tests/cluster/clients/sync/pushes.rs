@@ -1,5 +1,6 @@
 //! Pushes of Turso's sync. The engine's tests have the rules for what one stores.
 
+mod lag;
 mod marks;
 mod namesakes;
 
