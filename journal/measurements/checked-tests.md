@@ -197,3 +197,15 @@ Someone who hadn't written these read them, and [tried the product](screens-and-
 | `a_change_behind_a_pass…` requires `more` at the end of a pass | Stricter. The same names are required in the same answers, and the answer that leaves a change untold must say so |
 | protocol.js's answer that stops short ends between two transactions | Weaker in one point. Its `snapshot-end` proved that the next call hadn't waited, but every current answer has that now. This reader added a check of the offset's digit that forbids the wait. Nothing checks that the gateway heeds it. If it didn't, a screen would be 2 s late |
 | `a_read_only_token_follows_just_what_it_reaches…` failed once, and its message was lost | The likely cause is gone, but this is an inference. Before b432a85c a gateway served before it had synced the cluster's version to its disk. The list asked the catalog about version 9, but took version 10 from the gateway. So a slow disk would leave the cursor without its digest, and fail just the check for 410. A gateway learns the version before it answers now |
+## Three changes to the catalog's protocol, and a scene's wait
+
+Someone who hadn't written these tried to refute each against the code, and [on real clusters](recoveries-and-renewals-tested.md).
+
+| change | verdict |
+| --- | --- |
+| [a recovery's options act once](../decisions/catalog/options-that-act-once.md) | Never worse than before, but not harmless. A spent name [acts again on an old copy of the bucket](../bugs/open/bug-left-in-name-acts-again-on-an-old-bucket.md), and loses commits. The argument also omits one addition: a node is given up if a roster shows its disk as retired. That is sound, since a replacement that the roster lists takes the old disk's place first, and is awaited. A name is spent only by a PUT after the catalog serves, so members that are lost before that PUT leave it unspent |
+| [a stalled leader refuses heartbeats](../bugs/catalog/bug-hung-catalog-disks-stop-awake-databases.md) | Sound. The leader takes a heartbeat in before it refuses it, and the sender keeps its pace, so nobody is found dead for it. The argument omits that a refusal also withholds the answer's notes and news. A catalog with no majority does so too, and each commit ends the stall. The op of `ShowCommit` changes no key |
+| [`RenewAllowances`](../bugs/quotas/bug-spending-a-budget-stalls-the-catalog.md) | Sound. A pass's place changes in the same op as its rows, and a row that joins the list gets the present allowance. A pass can miss the row whose report spent the budget, which then hears with its next report. The new scene `a_new_leader_tells_the_rest_of_a_large_team…` kills the leader after the first of four ops. With a new leader that doesn't go on, it failed at row 128 on both seeds |
+| `a_replica_that_is_cut_off_takes_no_token…` waits 100 ms after it kills the members | The test was wrong, and is as strict. Without the wait, seed 1 had the backup's piece 63 land 13 ms after the kill, when the scene had deleted piece 61. The rebuild rightly reported a gap, and so revoked the tokens that the scene expects to be suspended. The wait takes 100 ms of a lease of 10 s, and the replica still answered 3.1 s after the kill. The scene now asserts that it answers just before the rebuild, and passed on 8 seeds |
+
+The new scene first had one more assertion, that a later row had yet to hear when the leader died. That assertion was wrong, since its request could wait for the new leader. It failed so on 22 of 32 seeds, and the other 10 passed the whole scene.

@@ -163,15 +163,14 @@ impl Entry {
         unserved.into_iter().chain(self.expires()).min()
     }
 
-    /// When a pin or a halt lapses, it expires, or its time in the trash is up.
+    /// When a pin lapses, it expires, or its time in the trash is up. Each of these leads to an erasure.
     pub fn deadlines(&self) -> impl Iterator<Item = Timestamp> {
-        [self.pins_expire, self.trashed_until(), self.expiry(), self.row.extras.halted_until]
-            .into_iter()
-            .flatten()
+        [self.pins_expire, self.trashed_until(), self.expiry()].into_iter().flatten()
     }
 
+    /// The first of those, or the end of its halt.
     pub(crate) fn expires(&self) -> Option<Timestamp> {
-        self.deadlines().min()
+        self.deadlines().chain(self.row.extras.halted_until).min()
     }
 
     /// Besides those of its duties and its name.

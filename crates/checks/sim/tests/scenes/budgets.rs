@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_faults::lab::Lab;
-use tidewell_faults::sleep_ms;
+use tidewell_faults::{patiently, sleep_ms};
 use tidewell_testkit::{Api, Failure};
 use tokio::time::Instant;
 
-use crate::{api, play};
+use crate::slow_logs::AWAKE;
+use crate::{api, play, play_without_detours};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 const BUDGET_BYTES: u64 = 2_000_000;
@@ -90,5 +91,53 @@ fn a_budget_stops_them_while_the_catalog_is_down() {
         lab.role("catalog").into_iter().for_each(|member| lab.pause(member));
         sleep_ms(30_000).await;
         lab.role("catalog").into_iter().for_each(|member| lab.resume(member));
+    });
+}
+
+/// The databases that don't work send no report, so only the pass over the team's rows can tell them.
+#[test]
+fn a_new_leader_tells_the_rest_of_a_large_team_that_its_budget_is_spent() {
+    // Four ops renew so many rows, and the leader ends just after the first.
+    const DATABASES: usize = 400;
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, admin, members) = (&scene.lab, api(&scene.lab, 0), scene.lab.role("catalog"));
+        let quota = json!({"monthly": {"bytes_sent": BUDGET_BYTES}});
+        let made = admin.post("teams", json!({"name": "red", "quota": quota})).await;
+        let team = admin.with_token(made["token"].as_str().unwrap());
+        let mut rows = Vec::new();
+        for first in (0..DATABASES).step_by(20) {
+            let wake = async |number| {
+                let name = format!("shop-{number}");
+                let row = team.post("databases", json!({"name": name})).await;
+                team.database(&name).run("SELECT 1").await;
+                (row["id"].as_str().unwrap().to_owned(), name)
+            };
+            rows.extend(join_all((first..first + 20).map(wake)).await);
+        }
+        // A pass goes by id.
+        rows.sort();
+        let shops = Vec::from_iter(rows.iter().map(|(_, name)| admin.database(name)));
+        let is_halted = async |at: usize| match shops[at].execute("SELECT 1", &[]).await {
+            Ok(_) => false,
+            Err(failure) if failure.code == "BLOCKED" => true,
+            Err(failure) => panic!("{failure:?}"),
+        };
+        sleep_ms(10_000).await;
+        let leader = patiently(|| lab.leader_among(&members)).await.unwrap();
+        let followers = Vec::from_iter(members.iter().copied().filter(|member| *member != leader));
+        members.iter().for_each(|member| lab.slow_disk(*member, Duration::from_millis(100)));
+
+        shops[0].rows(&format!("SELECT zeroblob({BUDGET_BYTES})")).await;
+        while !is_halted(0).await {
+            sleep_ms(10).await;
+        }
+        assert_eq!(lab.leader_among(&[leader]).await, Some(leader));
+        lab.kill(leader);
+        patiently(|| lab.leader_among(&followers)).await.unwrap();
+        sleep_ms(5000).await;
+        for at in 0..DATABASES {
+            assert!(is_halted(at).await, "row {at} was passed over");
+        }
+        scene.heal().await;
     });
 }

@@ -4,7 +4,9 @@ use serde_json::{Value, json};
 use tidewell_faults::lab::Lab;
 use tidewell_faults::scene::Scene;
 use tidewell_faults::{patiently, sleep_ms};
+use tokio::time::{Duration, timeout};
 
+use crate::slow_logs::AWAKE;
 use crate::{api, play_without_detours};
 
 const WINDOW_MS: u64 = 12 * 60_000;
@@ -87,5 +89,27 @@ fn members_that_restart_days_ahead_of_the_store_erase_no_trash_and_no_history() 
         let restored = api.call("POST", "databases/shop/restore", json!({"position": position})).await;
         assert_eq!((in_trash, restored.err().map(|it| it.message)), (1, None));
         assert_eq!(shop.rows("SELECT x FROM t").await, json!([[7]]));
+    });
+}
+
+#[test]
+fn a_store_that_is_behind_keeps_no_branch_halted_after_its_resets_gateway_has_died() {
+    play_without_detours(&[AWAKE], async |scene| {
+        let (lab, near, far) = (&scene.lab, api(&scene.lab, 0), api(&scene.lab, 1));
+        lab.store_faults(json!({"latency_ms": [10, 20], "error_rate": 0.0})).await;
+        restart_ahead(lab, 3600).await;
+        near.create("main").await.run("CREATE TABLE t AS SELECT 7 AS x").await;
+        near.evict("main").await;
+        near.post("databases", json!({"name": "preview", "from": {"database": "main"}})).await;
+        near.database("preview").run("UPDATE t SET x = 8").await;
+
+        // The branch is halted, and its compute doesn't hear of that, so the reset waits.
+        lab.network.cut(&lab.role("compute"), &lab.role("catalog"));
+        let reset = near.call("POST", "databases/preview/reset", Value::Null);
+        timeout(Duration::from_millis(500), reset).await.unwrap_err();
+        lab.kill(scene.near_gateway());
+        scene.heal().await;
+        sleep_ms(10_000).await;
+        assert_eq!(far.database("preview").value("SELECT x FROM t").await, 8);
     });
 }

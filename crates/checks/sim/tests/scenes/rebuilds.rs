@@ -213,6 +213,7 @@ fn a_replica_that_is_cut_off_takes_no_token_once_a_rebuild_has_suspended_it() {
         // A piece that is on its way would otherwise land after the later ones are deleted, and make a gap.
         lab.empty_catalog();
         sleep_ms(100).await;
+        assert_eq!(replica.value("SELECT x FROM t").await, 7, "its lease outlasts the members");
         rebuild_from(lab, &saved).await;
         let read = replica.execute("SELECT x FROM t", &[]).await;
         assert!(read.is_err(), "the replica has outlived its era");

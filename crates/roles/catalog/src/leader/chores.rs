@@ -163,7 +163,7 @@ impl Leader {
                     !(has_expired && self.member.node.is_time_disputed().await),
                     "the members' clocks disagree, so its expiry can't be dated"
                 );
-                // The op goes by the cluster's time, and ends all that is due by that.
+                // The op goes by the cluster's time, and ends all that is due by that. The end of a halt erases nothing.
                 let (proven, now) = (self.member.time_to_erase_by().await?, Timestamp::now());
                 anyhow::ensure!(
                     entry.deadlines().all(|at| at <= proven || now < at),
