@@ -11,6 +11,7 @@ Every block on the way to a changed page is read from the store after that chang
 | a head that no commit has followed is settled, or damage stops checkpoints | the way to all that has changed since the last check |
 | a branch or a copy is made | the same, on the source's page server, beside the branch's own write |
 | any other head drops a copy from the wake set or the hot set, or makes one stale | that page's group, if it has changed |
+| any head drops an upper page from the wake set | that page's bucket, which no other check reads while the wake set has the page |
 
 *Changed* means the pages in the records, and the groups with a block in a pack that the last check didn't have. The *way* is their sheets, their whole stacks, the earlier sections of their chains, and the buckets of the upper pages above them.
 Nothing points upwards, so the check reads the children of the upper pages that any cache has. One that no cache has can't be saved, and is taken to lead everywhere.
@@ -51,6 +52,7 @@ That writer made few checkpoints. One of 8 GiB wasn't run. By the rule, its susp
 - An overflow page that is overwritten in place doesn't change its leaf, and nothing leads back to that.
 - A server that loads an unchecked head knows only that head's generation. Two fail-overs with no check between them leave the first server's checkpoints out.
 - A head waits only 3 s for a check if later records are due, since a hung read must not fill the log.
+- [A second reader](../../measurements/checked-tests.md#the-check-under-commits) lists further gaps and costs.
 
 ## Related rows that stay open
 

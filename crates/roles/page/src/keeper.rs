@@ -331,6 +331,7 @@ impl<'a> Keeper<'a> {
         let seals = Seals { server: &station.server, database: &station.database, timeline, head };
         let position = head.reference().position;
         let check = async {
+            seals.cover_dropped_crown().await?;
             match head.is_settled() && position == timeline.applied().position {
                 true => seals.cover(position).await?,
                 false => seals.cover_dropped_copies().await?,

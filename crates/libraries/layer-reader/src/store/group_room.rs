@@ -103,4 +103,15 @@ mod tests {
         assert!(poll!(&mut backlog).is_pending() && poll!(&mut backlog).is_pending());
         assert!(poll!(&mut lone).is_ready());
     }
+
+    /// An open bug.
+    #[tokio::test]
+    #[should_panic(expected = "it waits for the other's hung reads")]
+    async fn a_reader_whose_reads_hang_leaves_room_for_another() {
+        let server = GroupRoom::new(1 << 20);
+        let (hung, other, block) = (server.clone(), server.clone(), || [56 << 10].into_iter());
+        let mut reads = pin!(join_all((0..100).map(|_| hung.take(block))));
+        assert!(poll!(&mut reads).is_pending());
+        assert!(poll!(pin!(other.take(block))).is_ready(), "it waits for the other's hung reads");
+    }
 }

@@ -3,7 +3,8 @@
 //! A cache hides a block that the store has garbled, and no listing shows that. So a commit can build on such a block. There
 //! is one rule: every block on the way to a changed page is read after that change, whatever is cached, new or lately read.
 //! That happens before a quiet spell, a sleep, a branch or a copy. A head that drops a copy of a page waits for that page's
-//! group alone. What fails its seal becomes a suspect, and the [rescue](super::rescue) saves what any cache has of it.
+//! group alone, and the blocks of the wake set's upper pages are read only then. What fails its seal becomes a suspect, and
+//! the [rescue](super::rescue) saves what any cache has of it.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -11,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidewell_core::{Position, Suspect};
-use tidewell_layer_format::{Clipping, Error, Extent, ObjectId, Result};
+use tidewell_core::{PageNo, Position, Suspect};
+use tidewell_layer_format::{Clipping, Error, Extent, GroupKey, ObjectId, Result};
 use tidewell_layer_reader::{Changed, Head, Object, Reader, Shelf, changed_pages};
 use tidewell_layer_writer::Timeline;
 use tidewell_wire::page::{CheckCommits, PageError};
 use tidewell_wire::row::Row;
+use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::questions::check;
@@ -52,12 +54,25 @@ pub async fn check_commits(
                 None => tokio::time::sleep(HEAD_PAUSE).await,
             }
         };
-        let seals = Seals { server: &server, database: &database, timeline: &timeline, head: &head };
-        seals.cover(position).await.map_err(page_error)?;
+        if let Some(_turn) = turn_to_cover(&database, position).await {
+            // The newest head, so that one check does for all who have queued meanwhile.
+            let head = &timeline.head().unwrap_or(head);
+            let seals = Seals { server: &server, database: &database, timeline: &timeline, head };
+            seals.cover_in_turn().await.map_err(page_error)?;
+        }
         Ok(suspects::all(&database).into_iter().collect())
     };
     let checked = tokio::spawn(detached.run_until_cancelled_owned(Box::pin(work))).await;
     checked.ok().flatten().unwrap_or(Err(PageError::NotHere))
+}
+
+/// Waits for other checks, and gives nothing if one of them came after this position.
+async fn turn_to_cover(database: &Database, position: Position) -> Option<MutexGuard<'_, ()>> {
+    let is_wanted = || database.verdict.covered.lock().position < position;
+    if !is_wanted() {
+        return None;
+    }
+    Some(database.verdict.covering.lock().await).filter(|_| is_wanted())
 }
 
 async fn reader_of(head: &Head) -> Result<Reader> {
@@ -71,14 +86,14 @@ impl Seals<'_> {
 
     /// Checks the way to every page that has changed since the last check, unless that came after this position.
     pub async fn cover(&self, position: Position) -> Result<()> {
-        if self.covered().position >= position {
-            return Ok(());
+        match turn_to_cover(self.database, position).await {
+            Some(_turn) => self.cover_in_turn().await,
+            None => Ok(()),
         }
-        let _turn = self.database.verdict.covering.lock().await;
+    }
+
+    async fn cover_in_turn(&self) -> Result<()> {
         let covered = self.covered();
-        if covered.position >= position {
-            return Ok(());
-        }
         let read = async {
             let reader = reader_of(self.head).await?;
             let lacking = reader.lacks_crown_pages().then(|| self.head.reference.hot_pages()).flatten();
@@ -140,8 +155,33 @@ impl Seals<'_> {
             }
             Ok(())
         };
-        match work.await {
-            Err::<_, Error>(error) if error.is_damage() => self.database.verdict.reliance().hear_of(&error),
+        self.note_damage(work.await)
+    }
+
+    /// Checks the upper and wide pages that this head drops from the wake set. Any earlier commit may lie below them.
+    pub async fn cover_dropped_crown(&self) -> Result<()> {
+        let is_folded = |old: &Head| self.head.root.epoch.snapshot != old.root.epoch.snapshot;
+        let Some(old) = self.timeline.head().filter(is_folded) else { return Ok(()) };
+        let work = async {
+            let (before, after) = tokio::try_join!(reader_of(&old), reader_of(self.head))?;
+            let crown = &after.snapshot.outline.crown;
+            let is_dropped = |page: &PageNo| before.snapshot.carries(*page) && !after.snapshot.carries(*page);
+            let dropped = crown.upper.iter().chain(&crown.wide).copied().filter(is_dropped);
+            let buckets = dropped.map(|page| GroupKey::bucket_of(page, after.size()));
+            let blocks = BTreeSet::from_iter(buckets.flat_map(|bucket| after.extents(bucket)));
+            if !blocks.is_empty() {
+                self.read(blocks).await?;
+                self.rescue().await?;
+            }
+            Ok(())
+        };
+        self.note_damage(work.await)
+    }
+
+    /// Gives back any other failure.
+    fn note_damage(&self, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Err(error) if error.is_damage() => self.database.verdict.reliance().hear_of(&error),
             outcome => outcome?,
         }
         Ok(())

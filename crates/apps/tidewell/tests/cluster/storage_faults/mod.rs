@@ -1,6 +1,7 @@
 //! Bad bytes, bad answers and slowness from scratch disks and the store.
 
 mod cache_disk;
+mod checked_commits;
 mod commit_order;
 mod lost_objects;
 mod missed_leaves;
