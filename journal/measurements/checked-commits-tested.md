@@ -29,7 +29,7 @@ An independent tester tried [the check](../decisions/storage/checking-under-comm
 | the leaf's block garbled under a warmed row, in four shapes of tree, beside four kinds of commit | 16 of 16 commits kept |
 | 45 s of writes, `VACUUM`s, suspends, copies and branches, with no history, a grace of 300 ms, and a store that fails 3% of reads and delays 17% | no `DAMAGED` and no wrong row in 203 commits and 188 copies and branches. Three more got 503 for a deleted object, as two did on 0.4.0 |
 | a store with 300 to 900 ms of latency that fails a fifth of all requests | two branches took 15 s each and a suspend 14 s, against 4, 8 and 10 s. All succeeded |
-| three mixes with 0.4.0, each with a restore, a branch, a copy and a garbled row, then a lost large upload, and the way back | every row is there, and 0.4.0 undoes the restores. No second ledger, `copies_` or `garbled_` was stored. After the upgrade was final, the first two were |
+| three mixes with 0.4.0, each with a restore, a branch, a copy and a garbled row, then a lost large upload, and the way back | every row is there, and 0.4.0 undoes the restores. No second ledger or `copies_` was stored until the upgrade was final. No case called for a `garbled_` |
 | erasure beside paused computes, of a replica, and of an erased parent's branch, and eviction beside paused computes | no row on a compute's disk a second after it ran again |
 
 Not tried: a database of several GB, the bound on memory, and damage in two objects at once.
