@@ -209,3 +209,24 @@ Someone who hadn't written these tried to refute each against the code, and [on 
 | `a_replica_that_is_cut_off_takes_no_token…` waits 100 ms after it kills the members | The test was wrong, and is as strict. Without the wait, seed 1 had the backup's piece 63 land 13 ms after the kill, when the scene had deleted piece 61. The rebuild rightly reported a gap, and so revoked the tokens that the scene expects to be suspended. The wait takes 100 ms of a lease of 10 s, and the replica still answered 3.1 s after the kill. The scene now asserts that it answers just before the rebuild, and passed on 8 seeds |
 
 The new scene first had one more assertion, that a later row had yet to hear when the leader died. That assertion was wrong, since its request could wait for the new leader. It failed so on 22 of 32 seeds, and the other 10 passed the whole scene.
+
+## The check under commits
+
+Someone who hadn't written them read [the argument](../decisions/storage/checking-under-commits.md) and these tests, and [tried the change on a cluster](checked-commits-tested.md).
+
+**The argument holds for leaves and their groups, but the code has more exceptions than its rule.** One [lost a commit](../bugs/storage/bug-upper-page-leaves-the-wake-set-unchecked.md), and is fixed. These are from reading, and none was shown to lose one:
+
+- A hot set's copy of an unchanged upper page can be dropped between a commit and its check.
+- A page that changed through a checkpoint has its sheet read only if that was written again.
+- If a large transaction or a restore lies among the records, `changed_pages` gives nothing, and the check still counts those commits as covered. That takes earlier damage which stops checkpoints.
+- A branch or a copy goes on unchecked after any failure of the page server but `Unavailable`.
+
+| change | verdict |
+| --- | --- |
+| `Shop::objects` passes over an object that is deleted after its listing | As strict. Any other error still fails, and a scene that garbles a row must still find it |
+| `stops_commits_until_it_is_back` waits for the uploaded position | Stricter about uploads. Its second restart always comes after that upload, so only its first meets a pointer that the log alone has |
+| `no_copy_is_made_of_a_past_position…` is a plain test | Stricter. It requires the code, tries a branch too, and copies once the pack is back |
+| `uploads_get_past_a_large_transaction_whose_own_pack_is_lost` is a plain test | Unchanged but for that |
+| `so_do_they_from_an_upload_that_was_put_back…` allows a manifest 1,024 bytes, and not 1 | Undecided. Nothing asserts that the manifest has parts, and this reader didn't run it without its fix |
+| `no_commit_is_lost_wherever_and_whenever_a_pack_is_garbled` is new | Weaker than its name. It flips a bit every 1 to 30 kB, so any block that a check reads gives the pack away. It can't show a block that the check leaves out |
+| `ten_cold_writers_keep_within_a_twentieth_of_the_budget` is new | Sound for memory, but one commit of 960 passes it, so it would miss a stall |
