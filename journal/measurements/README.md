@@ -5,6 +5,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The baseline: e808f55](baseline.md)
 - [The meter, budgets, blocks and tokens for previews under test](budgets-and-preview-tokens-tested.md)
 - [Changed rows, tried from outside](changed-rows-from-outside.md)
+- [The check under commits, tested](checked-commits-tested.md)
 - [Tests that an independent reader checked](checked-tests.md)
 - [Checks of the whole system for 0.3.0](checks-of-0.3.0.md)
 - [Checks of the whole system for 0.4.0](checks-of-0.4.0.md)
@@ -31,8 +32,10 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Opening old clusters, and a node's helper, tested by someone else](old-clusters-and-helpers-tested.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
+- [Recoveries, slow catalog disks and renewals, tested](recoveries-and-renewals-tested.md)
 - [Earlier testers' scripts, on 0.4.0](reproductions-on-0.4.0.md)
 - [Roles' credentials and confinement, tested from outside](roles-and-confinement-tested.md)
+- [Screens, `follow` and HTTP/2, tested by a second reader](screens-and-http2-tested.md)
 - [Seals, slots, the disk cache and slow listings, tested on real processes](seals-and-slots-tested.md)
 - [Shapes, Parquet, budgets and slow exports, tested by a second reader](shapes-parquet-and-budgets-tested.md)
 - [Fills, salvage and loans, tested on real processes](storage-tested.md)

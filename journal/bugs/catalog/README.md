@@ -24,5 +24,6 @@
 - [A page server that restarted in an outage of the catalog hung its reads](bug-restarted-page-server-hangs-reads-in-an-outage.md)
 - [A short rollback of the catalog's disks lost a creation](bug-short-catalog-rollback-loses-a-creation.md)
 - [A short rollback of the catalog's disks lost commits](bug-short-catalog-rollback-loses-commits.md)
+- [A store whose clock was behind kept a branch halted](bug-stores-clock-keeps-a-branch-halted.md)
 - [Members that had been undrained wouldn't succeed a leader that was cut from the store](bug-undrained-members-refuse-to-succeed-a-cut-off-leader.md)
 - [An upgrade with a dead member never ended](bug-upgrade-with-a-dead-member-never-ends.md)

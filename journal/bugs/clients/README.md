@@ -2,6 +2,7 @@
 
 - [Another task's write was undone with a `with db:` block](bug-another-task-writes-in-a-python-block.md)
 - [Under asyncio, writes joined a transaction that nobody owned](bug-asyncio-keeps-a-transaction-that-nobody-owns.md)
+- [Cancelled requests made a browser's write run twice](bug-cancelled-requests-double-a-browsers-write.md)
 - [A copy that had created its trigger deleted twice](bug-copy-with-real-triggers-deletes-twice.md)
 - [Celery lost tasks, and Optuna's workers died, because a query began a transaction](bug-dialect-begins-at-a-query.md)
 - [A direct write beside a stamped change stopped a copy (open in part)](bug-direct-write-beside-a-stamped-change-stops-a-copy.md)
@@ -60,6 +61,7 @@
 - [Python's next write committed alone after a rollback in a cursor](bug-python-write-commits-alone-after-a-rollback-in-a-cursor.md)
 - [Python's write deadlocked with its own cursor](bug-python-write-deadlocks-with-its-own-cursor.md)
 - [A query failed if its kept connection had just been closed](bug-query-fails-on-a-kept-connection.md)
+- [A replayed Save deleted its row's children](bug-replayed-save-deletes-children.md)
 - [A replayed upsert erased a new column](bug-replayed-upsert-erases-a-new-column.md)
 - [A replica read another value in an added column](bug-replica-reads-another-value-in-an-added-column.md)
 - [A reset barred only some copies](bug-reset-bars-only-some-copies.md)
@@ -68,6 +70,7 @@
 - [A time-out in an upload aborted another task's transaction](bug-rust-time-out-in-an-upload-aborts-another-transaction.md)
 - [The same change was refused for the form of its time (open in part)](bug-same-change-is-refused-for-the-form-of-its-time.md)
 - [The same change on two devices stopped a copy for good](bug-same-change-on-two-devices-stops-a-copy-for-good.md)
+- [A Save stored the values of a skipped insert](bug-save-brings-back-a-skipped-insert.md)
 - [A screen kept deleted rows of a table without a key](bug-screen-keeps-deleted-rows-without-a-key.md)
 - [A shape of a wide table never loaded](bug-screen-of-a-wide-table-never-loads.md)
 - [A screen loaded again every second under fresh tokens](bug-screen-reloads-under-fresh-tokens.md)
@@ -95,3 +98,4 @@
 - [A seventh shape froze a page for 20 s](bug-seventh-shape-freezes-a-page.md)
 - [A shape of an imported database had other rows than its query](bug-shape-has-the-wrong-digits.md)
 - [A savepoint's first write committed alone](bug-sqlalchemy-savepoint-commits-its-first-write-alone.md)
+- [Waiting imports stopped a connection of HTTP/2 for 20 s](bug-waiting-imports-stop-a-connection.md)

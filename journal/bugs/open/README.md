@@ -19,8 +19,10 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)
+- [A `--rebuild-without` that is left in acts again on an old copy of the bucket](bug-left-in-name-acts-again-on-an-old-bucket.md)
 - [libSQL's embedded replica damages its own file (open)](bug-libsqls-replica-damages-its-own-file.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
+- [Over 256 cancelled requests end a connection of HTTP/2 (open)](bug-many-cancelled-requests-end-a-connection.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
@@ -28,6 +30,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A poller missed rows below a deleted gap (open in part)](bug-poller-misses-rows-below-a-deleted-gap.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)
+- [A push leaves out a write that looks like its copy's lag (open)](bug-push-leaves-out-a-write-that-looks-stale.md)
 - [A push reached a later database of the name](bug-push-reaches-a-later-namesake.md)
 - [A push reached a namesake after an import or a rename](bug-push-reaches-a-renamed-namesake.md)
 - [Python changed a comparison with `NOT` (open in part)](bug-python-changes-a-comparison-with-not.md)

@@ -41,6 +41,7 @@
 - [Values that were overwritten with zeros stayed in the store](bug-overwritten-pages-stay-stored.md)
 - [A flipped bit in a spool was stored](bug-page-server-scratch-damage-is-stored.md)
 - [A proxy's page was taken for a damaged object](bug-proxy-page-is-called-damage.md)
+- [Branches of a busy database waited for one check each](bug-queued-branches-each-check-their-source.md)
 - [A restore left a stale hot set](bug-restore-leaves-a-stale-hot-set.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [A restored branch gave back packs that it used](bug-restored-branch-gives-back-packs-that-it-uses.md)
@@ -60,5 +61,6 @@
 - [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
 - [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)
+- [A commit was lost below an upper page that left the wake set](bug-upper-page-leaves-the-wake-set-unchecked.md)
 - [Wakes of small heads filled a page server's memory](bug-wakes-of-small-heads-fill-a-page-server.md)
 - [One commit after a failed checkpoint kept a restore from getting past the damage](bug-write-after-damage-wedges-a-restore.md)
