@@ -17,6 +17,9 @@ use rustc_hash::FxHashMap;
 use tidewell_core::TeamId;
 use tokio::sync::Notify;
 
+/// A share's own, and its pool's.
+const OWN_ROOMS: usize = 2;
+
 #[derive(Clone)]
 pub struct Shares(Arc<Pool>);
 
@@ -59,13 +62,16 @@ struct Room {
     max: usize,
     /// Only its holder waits for `freed`, so small amounts never overtake a large one.
     line: tokio::sync::Mutex<()>,
+    /// The same for those that [take their last](Share::take_last), who go first.
+    line_to_finish: tokio::sync::Mutex<()>,
     waiting: AtomicUsize,
     freed: Notify,
 }
 
 impl Room {
     fn new(max: usize) -> Self {
-        Self { held: 0.into(), max, line: ().into(), waiting: 0.into(), freed: Notify::new() }
+        let (line, line_to_finish, waiting, freed) = Default::default();
+        Self { held: 0.into(), max, line, line_to_finish, waiting, freed }
     }
 
     fn held(&self) -> usize {
@@ -74,10 +80,16 @@ impl Room {
 
     fn add(&self, amount: isize) -> usize {
         let before = self.held.fetch_add(amount, SeqCst);
-        if amount < 0 && self.waiting.load(SeqCst) > 0 {
-            self.freed.notify_one();
+        if amount < 0 {
+            self.wake();
         }
         before.max(0).unsigned_abs()
+    }
+
+    fn wake(&self) {
+        if self.waiting.load(SeqCst) > 0 {
+            self.freed.notify_waiters();
+        }
     }
 
     fn try_take(&self, amount: usize) -> bool {
@@ -87,11 +99,27 @@ impl Room {
     }
 
     async fn take(&self, amount: usize) {
-        let _turn = self.line.lock().await;
+        self.wait_in(&self.line, || self.line_to_finish.try_lock().is_ok() && self.try_take(amount)).await;
+    }
+
+    /// Waits only while the limit has been passed already.
+    async fn overdraw(&self, amount: usize) {
+        let _leaving = scopeguard::guard((), |()| self.wake());
+        let take =
+            |held: isize| held.checked_add_unsigned(amount).filter(|_| held.unsigned_abs() <= self.max);
+        self.wait_in(&self.line_to_finish, || self.held.fetch_update(SeqCst, SeqCst, take).is_ok()).await;
+    }
+
+    async fn wait_in(&self, line: &tokio::sync::Mutex<()>, has_taken: impl Fn() -> bool) {
+        let _turn = line.lock().await;
         self.waiting.fetch_add(1, SeqCst);
         let _waiting = scopeguard::guard((), |()| _ = self.waiting.fetch_sub(1, SeqCst));
-        while !self.try_take(amount) {
-            self.freed.notified().await;
+        loop {
+            let freed = self.freed.notified();
+            if has_taken() {
+                return;
+            }
+            freed.await;
         }
     }
 }
@@ -213,9 +241,23 @@ impl Share {
     /// Waits in order of arrival, first within the team and then among all. So a team's backlog waits behind itself.
     /// An amount beyond a limit waits for ever.
     pub async fn take(&self, amount: usize) -> Permit {
+        self.take_within(amount, usize::MAX).await
+    }
+
+    /// The same for work that holds other parts of the whole, and that waits for nothing more of it while it has this.
+    /// Such work could fill the whole and wait for itself. So it goes first there, and one at a time may pass the whole's limits.
+    pub async fn take_last(&self, amount: usize) -> Permit {
+        self.take_within(amount, OWN_ROOMS).await
+    }
+
+    /// Keeps to the limits of the first so many rooms.
+    async fn take_within(&self, amount: usize, strict_rooms: usize) -> Permit {
         let mut taken = Taken { share: self, amount, rooms: 0 };
         for (room, amount, _) in self.rooms(amount) {
-            room.take(amount).await;
+            match taken.rooms < strict_rooms {
+                true => room.take(amount).await,
+                false => room.overdraw(amount).await,
+            }
             taken.rooms += 1;
         }
         taken.into_permit()

@@ -90,3 +90,19 @@ fn parts_together_hold_no_more_than_their_whole() {
     drop(held);
     assert_eq!([whole.held(), bytes.held()], [0, 0]);
 }
+
+#[tokio::test]
+async fn work_that_fills_the_whole_can_finish_and_goes_before_new_work() {
+    let whole = Shares::new(100, 60);
+    let (turns, bytes) = (team(&whole.part(8, 4, 10), "red"), team(&whole.part(90, 90, 1), "red"));
+    let mut held = bytes.try_take(60).unwrap();
+    let mut newcomer = pin!(bytes.take(1));
+    assert!(newcomer.as_mut().now_or_never().is_none());
+    let first = turns.take_last(1).now_or_never().expect("it would wait for itself");
+    let mut second = pin!(turns.take_last(1));
+    assert!(second.as_mut().now_or_never().is_none(), "only one passes the limit");
+    held.shrink_to(30);
+    assert!(newcomer.as_mut().now_or_never().is_none());
+    let _rest = (first, second.now_or_never().unwrap(), newcomer.now_or_never().unwrap());
+    assert_eq!(whole.held(), 51);
+}

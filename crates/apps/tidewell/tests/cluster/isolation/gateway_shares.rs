@@ -309,3 +309,14 @@ async fn unread_answers_in_plain_json_count_against_their_teams_share() {
     blue.create("shop").await;
     ask(&blue, "shop").await.unwrap().bytes().await.unwrap();
 }
+
+/// An open bug. Only a statement is checked against the database's revocations.
+#[tokio::test]
+#[should_panic(expected = "a revoked token is greeted")]
+async fn a_revoked_database_token_is_not_greeted() {
+    let (_cluster, red) = with_shop().await;
+    let token = red.post("databases/shop/tokens", json!({"access": "read_write"})).await["token"].take();
+    red.call("DELETE", "databases/shop/tokens", Value::Null).await.unwrap();
+    let greeting = Socket::upgraded(&red).await.exchange(json!({"type": "hello", "jwt": token})).await;
+    assert_ne!(greeting["type"], "hello_ok", "a revoked token is greeted");
+}

@@ -140,6 +140,40 @@ async fn a_row_that_can_never_fit_is_refused_and_the_rest_keep_within_the_budget
 }
 
 #[tokio::test]
+async fn a_crowd_of_small_feeds_and_shapes_never_waits_for_the_room_that_it_holds() {
+    let cluster = start(&SMALL).await;
+    let red = team(&cluster, "red").await;
+    let mut paths = Vec::new();
+    for name in (0..30).map(|number| format!("shop-{number}")) {
+        followed(&red, &name, "CREATE TABLE t (x); INSERT INTO t VALUES (1)").await;
+        paths.extend(["changes", "v1/shape?table=t&offset=-1"].map(|call| format!("/db/{name}/{call}")));
+    }
+    for _ in 0..5 {
+        futures::future::try_join_all(paths.iter().map(|path| get(&red, path))).await.unwrap();
+    }
+}
+
+/// An open bug. Each holds its row while it waits for the room to filter it, which the others' rows have.
+#[tokio::test]
+#[should_panic(expected = "too many answers with changed rows")]
+async fn shapes_whose_giant_rows_fit_one_at_a_time_take_turns() {
+    let cluster = start(&[SMALL, HASTY].concat()).await;
+    let red = team(&cluster, "red").await;
+    followed(&red, "giant", "CREATE TABLE t (x TEXT); INSERT INTO t VALUES (hex(zeroblob(17000000)))").await;
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for name in names {
+        red.post("databases", json!({"name": name, "from": {"database": "giant"}})).await;
+    }
+    let load = async |name| {
+        let shape = red.request("GET", &format!("/db/{name}/v1/shape?table=t&offset=-1"));
+        Api::send(shape).await.unwrap().bytes().await.unwrap();
+    };
+    for _ in 0..10 {
+        join_all(names.map(load)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_new_follower_costs_the_same_however_many_wait() {
     let cluster = start(&[]).await;
     let red = team(&cluster, "red").await;

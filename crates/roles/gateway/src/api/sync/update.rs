@@ -209,13 +209,13 @@ impl Copier {
         self.turn(self.copies.updates.reads.of(row.tenant()), "pulls").await
     }
 
-    async fn room_among(&self, shares: &Shares, row: &Row, pages: usize) -> Result<Permit> {
-        let room = timeout(self.hold_time(), shares.of(row.tenant()).take(pages)).await;
+    async fn await_room(&self, room: impl Future<Output = Permit>) -> Result<Permit> {
+        let room = timeout(self.hold_time(), room).await;
         room.map_err(|_| Failure::overloaded("too many pulls are being read slowly", 5000))
     }
 
     pub(super) async fn room_for_frames(&self, row: &Row, frames: usize) -> Result<OwnFrames> {
-        let _room = self.room_among(&self.copies.updates.own_frames, row, frames).await?;
+        let _room = self.await_room(self.copies.updates.own_frames.of(row.tenant()).take(frames)).await?;
         Ok(OwnFrames { bytes: Vec::with_capacity(frames * FRAME_BYTES), _room })
     }
 
@@ -283,7 +283,7 @@ impl Copier {
                 _room: Some(room),
             });
         }
-        let room = self.room_among(held_pages, row, pages.len() as usize).await?;
+        let room = self.await_room(held_pages.of(team).take_last(pages.len() as usize)).await?;
         let numbers = Vec::from_iter(pages.iter().map(PageNo));
         let stored = source.read(position, numbers.clone()).await?;
         if layout == Layout::File {

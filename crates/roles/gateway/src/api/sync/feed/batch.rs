@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::leftovers::Leftovers;
-use super::room::{Room, USUAL_BYTES_MAX};
+use super::room::{Room, Step, USUAL_BYTES_MAX};
 use crate::api::sync::source::Source;
 use crate::api::sync::{Copier, Tip};
 use crate::body::chew;
@@ -160,7 +160,8 @@ impl Copier {
                 commits => self.cache_for_changes(row, commits).await,
             };
         let (content, place) = loop {
-            let room = Room::take(self, pools, row, USUAL_BYTES_MAX + lacking.swap(0, Relaxed)).await?;
+            let bytes = USUAL_BYTES_MAX + lacking.swap(0, Relaxed);
+            let room = Room::take(self, pools, row, bytes, Step::First).await?;
             let store = cache.as_ref().and_then(|cache| cache.get()).map(|(store, _)| store);
             match self.read_within((room, &lacking), store, row, to, asked).await {
                 Err(_) if lacking.load(Relaxed) > 0 => cache = None,
@@ -186,7 +187,9 @@ impl Copier {
         asked: &Asked,
     ) -> Result<(Content, Place)> {
         let Feeds { definitions, reads, leftovers, .. } = &self.copies.feeds;
-        let _turn = self.turn(reads.of(row.tenant()), "reads of changed rows").await?;
+        let turn = timeout(self.hold_time(), reads.of(row.tenant()).take_last(1)).await;
+        let _turn =
+            turn.map_err(|_| Failure::overloaded("too many reads of changed rows are running", 5000))?;
         let (wanted, from) = (Wanted { tables: asked.tables.as_deref(), to }, asked.from.clone());
         let snapshot = Place::snapshot(from.as_ref(), to);
         let past = Past {
@@ -231,7 +234,8 @@ impl Copier {
             if shape.is_costly(&rows.0) { Some(self.turn_for_costly_filter(row).await?) } else { None };
         let bytes = shape.bytes_for(&rows.0);
         Room::require_possible(large_bytes, bytes + rows.1.large.amount())?;
-        let (room, shape) = (Room::take(self, [held_bytes, large_bytes], row, bytes).await?, shape.clone());
+        let room = Room::take(self, [held_bytes, large_bytes], row, bytes, Step::Last).await?;
+        let shape = shape.clone();
         let filter = move || {
             let Messages { first_at, json, deletions_end, schema } = shape.messages(&rows.0);
             Messages { first_at, json: json.map(|json| room.hold(json)), deletions_end, schema }

@@ -15,6 +15,12 @@ use crate::gateway::Gateway;
 /// Only a large row makes an answer longer, or the rows that it is made from.
 pub const USUAL_BYTES_MAX: usize = 8 << 20;
 
+/// Whether the work will wait for more of the gateway's memory while it has the room.
+pub enum Step {
+    First,
+    Last,
+}
+
 pub struct Room {
     usual: Permit,
     /// For what is beyond that.
@@ -28,14 +34,18 @@ impl Room {
         [usual, large]: [&Shares; 2],
         row: &Row,
         bytes: usize,
+        step: Step,
     ) -> Result<Self> {
         Self::require_possible(large, bytes)?;
         let beyond = bytes.saturating_sub(USUAL_BYTES_MAX);
         let take = async {
             let (usual, large) = (usual.of(row.tenant()), large.of(row.tenant()));
-            // Usual work never waits in line behind large.
             let large = if beyond > 0 { large.take(beyond).await } else { large.count(0) };
-            Self { large, usual: usual.take(bytes - beyond).await }
+            let usual = match step {
+                Step::First => usual.take(bytes - beyond).await,
+                Step::Last => usual.take_last(bytes - beyond).await,
+            };
+            Self { large, usual }
         };
         let refusal =
             |_| Failure::overloaded("too many answers with changed rows are being read slowly", 5000);
