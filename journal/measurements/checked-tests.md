@@ -230,3 +230,18 @@ Someone who hadn't written them read [the argument](../decisions/storage/checkin
 | `so_do_they_from_an_upload_that_was_put_back…` allows a manifest 1,024 bytes, and not 1 | Undecided. Nothing asserts that the manifest has parts, and this reader didn't run it without its fix |
 | `no_commit_is_lost_wherever_and_whenever_a_pack_is_garbled` is new | Weaker than its name. It flips a bit every 1 to 30 kB, so any block that a check reads gives the pack away. It can't show a block that the check leaves out |
 | `ten_cold_writers_keep_within_a_twentieth_of_the_budget` is new | Sound for memory, but one commit of 960 passes it, so it would miss a stall |
+## Usage reports, migrations of one name, refused uploads and shadow tables
+
+Someone who hadn't written these read them, and [tried some on a cluster](a-gateways-budget-and-namesakes-tested.md).
+
+| change | verdict |
+| --- | --- |
+| `CountUsed` | Safe. It shares one run and one sequence with `CountSent`, and a gateway repeats an unanswered report as it was built, so one that crosses the end of an upgrade counts once. It is sent only at version 10, and until then rows and CPU are dropped. The catalog forgets a run only after 30 days |
+| `StartWithin` | Safe. A repeat is known by its mark while it is the latest, and fails on its round afterwards. The round makes each slot unique, no name has a `/`, and the slot that is pushed out is never the newest. `Start` does to an older table what it did. But a narrow token could [replace the team's record](../bugs/tokens/bug-resume-takes-the-wrong-namesake.md), which this reader has changed |
+| a compute deletes its own upload | Safe. The prefix has the position and 48 random bits, so no other try shares it. `queue` fails only if the writer has not taken the record, nothing waits between `queue` and `keep`, and a release build aborts at a panic. A put that lands after the listing is left to the sweep |
+| `90-shadow-namesakes` | Sound as far as tried. Of 24 spellings of options, with abbreviations, quotes, repeats and comments, SQLite refused 4, and the other 20 left no real `_content` or `_docsize` writable. FTS4's `matchinfo=fts3` has no `_docsize`, and the patch still guards that name, which errs on the safe side |
+| `a_migration_keeps_to_its_tokens_reach…` starts the namesake | The behaviour changed on purpose. It is as strict about what the refusal protected, since the first migration must still be the one resumed. No test has the refusal that remains before the upgrade is final, which was seen by hand |
+| `a_scoped_token_makes_no_call…` reads 1,000 entries | As strict. It looks for the same entry |
+| `a_large_transaction_that_is_abandoned…` makes listings fail | As strict. It still requires objects before the suspend, and none after the sweep |
+| `console-budgets.js` finds text boxes | As strict. Only the controls' role differs |
+| the fault run's mirror expects `_rowid_` | Stricter. It tells two rows apart that had one key, and every other key is as it was |

@@ -10,7 +10,7 @@ Preview jobs run production's files. With one record for each name, [a preview's
 | 20 for each token, with no total | 1,000 tokens could keep 1.3 GB of scripts in the catalog |
 | **a record for each name and selection, 20 for each reach, 60 in all** | chosen |
 
-These were judged by reasoning, and none was timed. A name means the records of the caller's own reach first. Where `resume` would have to guess among finished ones, it refuses.
+These were judged by reasoning, and none was timed. A name means the records of the caller's own reach first. Where `resume` would have to guess among finished ones, or among stopped ones, it refuses. A narrow token replaces only the records of its own reach.
 
 ## Why the change to the catalog is safe
 

@@ -147,8 +147,12 @@ impl Overview {
     fn start(&mut self, table: &mut impl TableMut, team: &str, new: &Migration, reach: Option<&str>) {
         let has_its_selection =
             |slot: &str| migration(table, team, slot).is_some_and(|old| old.selection == new.selection);
-        let is_replaced =
-            |slot: &mut String| name_in(slot) == new.name && (reach.is_none() || has_its_selection(slot));
+        // The whole team's reach is the empty one.
+        let may_replace = |reach: &str, slot: &str| reach.is_empty() || reach == reach_in(slot);
+        let is_replaced = |slot: &mut String| {
+            name_in(slot) == new.name
+                && reach.is_none_or(|reach| may_replace(reach, slot) && has_its_selection(slot))
+        };
         let mut dropped = Vec::from_iter(self.names.extract_if(.., is_replaced));
         self.names
             .push(reach.map_or(new.name.clone(), |reach| format!("{}/{}/{reach}", new.name, self.round)));

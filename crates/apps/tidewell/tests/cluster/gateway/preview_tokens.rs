@@ -170,6 +170,48 @@ async fn a_name_that_has_run_on_two_selections_is_resumed_on_the_one_that_is_nam
 }
 
 #[tokio::test]
+async fn a_name_that_has_stopped_on_two_selections_is_not_resumed_on_just_one() {
+    let cluster = start(&[]).await;
+    let (team, _) = team_and_job(&cluster).await;
+    team.create("other").await;
+    for prefix in ["main", "other"] {
+        team.post("migrations", json!({"name": "plans", "prefix": prefix, "sql": "DROP TABLE plans"})).await;
+        eventually("it stops", async || team.get("migrations/plans").await["state"] == "stopped").await;
+    }
+    refused(team.call("POST", "migrations/plans/resume", Value::Null).await, 409, "CONFLICT");
+    assert_eq!(team.post("migrations/plans/resume?prefix=main", Value::Null).await["prefix"], "main");
+}
+
+#[tokio::test]
+async fn a_previews_draft_leaves_the_teams_migration_of_the_same_previews() {
+    let cluster = start(&[]).await;
+    let (team, job) = team_and_job(&cluster).await;
+    job.post("databases", branch("pr-1")).await;
+    migrate(&team, "plans", "pr-", "CREATE TABLE plans (name, price)").await;
+    job.post("databases/pr-1/reset", json!({})).await;
+    migrate(&job, "plans", "pr-", "CREATE TABLE plans (name)").await;
+    job.post("databases/pr-1/reset", json!({})).await;
+    until_done(&team, "migrations/plans/resume", Value::Null).await;
+    team.database("pr-1").run("SELECT price FROM plans").await;
+}
+
+/// An open bug. A preview is in its parent's group, so the group's migration visits it.
+#[tokio::test]
+#[should_panic(expected = "the database has had another script")]
+async fn a_previews_draft_does_not_stop_the_migration_of_its_parents_group() {
+    let cluster = start(&[]).await;
+    let (team, job) = team_and_job(&cluster).await;
+    team.post("groups", json!({"name": "tenants"})).await;
+    team.post("databases", json!({"name": "ann", "group": "tenants"})).await;
+    let terms = json!({"name": "ann-ci", "access": "manage", "prefix": "pr-", "branch_from": "ann"});
+    let from_ann = json!({"name": "pr-1", "from": {"database": "ann"}});
+    with_new_token(&team, "tokens", terms).await.post("databases", from_ann).await;
+    migrate(&job, "plans", "pr-1", "CREATE TABLE plans (name)").await;
+    let corrected = json!({"name": "plans", "group": "tenants", "sql": "CREATE TABLE plans (name, price)"});
+    until_done(&team, "migrations", corrected).await;
+}
+
+#[tokio::test]
 async fn a_previews_draft_bars_no_corrected_script() {
     let cluster = start(&[]).await;
     let (team, job) = team_and_job(&cluster).await;

@@ -68,10 +68,12 @@ impl Namesakes {
         self.running.unwrap_or(self.latest)
     }
 
-    /// The latest if it is unfinished. Otherwise the one that covers all the others, since its `done` will be taken for theirs.
+    /// The latest if it runs, or if it has stopped and covers all others that have. Otherwise the one that covers all the others,
+    /// since its `done` will be taken for theirs.
     pub fn into_resumable(self) -> Result<Migration> {
         let Self { latest, earlier: mut all, .. } = self;
-        if latest.state != State::Done {
+        let is_left = |it: &Migration| it.state != State::Done && !latest.selection.contains(&it.selection);
+        if latest.state == State::Running || (latest.state != State::Done && !all.iter().any(is_left)) {
             return Ok(latest);
         }
         all.push(latest);
