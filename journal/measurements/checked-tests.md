@@ -245,3 +245,20 @@ Someone who hadn't written these read them, and [tried some on a cluster](a-gate
 | `a_large_transaction_that_is_abandoned…` makes listings fail | As strict. It still requires objects before the suspend, and none after the sweep |
 | `console-budgets.js` finds text boxes | As strict. Only the controls' role differs |
 | the fault run's mirror expects `_rowid_` | Stricter. It tells two rows apart that had one key, and every other key is as it was |
+
+## Tests changed for the one rule of pushes
+
+Someone who hadn't written them read these, and ran the cluster's on 0.4.0. The engine's weren't run without the rule.
+
+| change | verdict |
+| --- | --- |
+| the controls of three scripts are refusals: a `REPLACE` beside a trigger that skips, a move after a cascade, and a change by rowid beside a trigger that deletes | Sound. Each refusal left the position, the schema and every row as they were |
+| the engine's `keys` expect refusals where a child was spared or a cure was stored | Stricter, since each refusal must now keep the position. One check went: that an ordinary client's cascade works after such a push |
+| the engine's `triggers` refuse a counter's upsert, a guarded pair and an upsert beside `RAISE(IGNORE)` | The behaviour changed on purpose, and each still compares the rows. The pair's test takes the guard's own error for any of its schemas |
+| `a_replayed_upsert_brings_back_no_stale_count` lost its stored half, and `triggers_and_cascades_set_each_other_off…` takes two pushes | They cover less, since the rule refuses what they dropped. The second has the same rows |
+| `a_copy_whose_triggers_run_deletes_nothing_twice` replaces two tests | Stricter. It requires the refusal in every generation, with or without a receipt |
+| `a_replaced_parent_that_has_children_stores_nothing` | As strict. On 0.4.0 it stops at the refusal's wording, so that failure shows little |
+| the tests of namesakes use a self-signed token | As strict. Their assertions are unchanged, and only such a token can still reach a namesake |
+| `a_new_node_serves_nothing…` lets a compute serve from a full disk | Changed on purpose. It requires the version that was heard, and its record afterwards. It doesn't call the compute while that waits |
+| the other new cluster tests: the admin's token, a new column, a like last column, a skipped insert, HTTP/1.0 and `guarded_pushes.py` | Each fails on 0.4.0 for its own fault, as does the new node's. The generator finds wrong rows at its fourth seed |
+| the fault run's pushes use the database's token | As strict. All of 20 pushes in its form were stored under such a token. As before, a run would pass if every push were refused, and now also if no token were issued |
