@@ -2,6 +2,7 @@
 
 The figures here are of their day. [Performance](../../docs/performance.md) has the current ones.
 
+- [A gateway's budget and migrations of one name, under test](a-gateways-budget-and-namesakes-tested.md)
 - [The baseline: e808f55](baseline.md)
 - [The meter, budgets, blocks and tokens for previews under test](budgets-and-preview-tokens-tested.md)
 - [Changed rows, tried from outside](changed-rows-from-outside.md)
@@ -30,6 +31,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The leader's links, the drivers' transports, leaping rowids and zones, on real processes](links-drivers-and-zones-tested.md)
 - [Runs on many machines](many-machines.md)
 - [Opening old clusters, and a node's helper, tested by someone else](old-clusters-and-helpers-tested.md)
+- [The rule for pushes and new nodes, tested](one-rule-for-pushes-tested.md)
 - [Repeated writes, stand-ins, leases and retirements under test](outages-and-repeats-tested.md)
 - [Can one database make a page server panic?](panics-in-checkpoints.md)
 - [Recoveries, slow catalog disks and renewals, tested](recoveries-and-renewals-tested.md)

@@ -16,6 +16,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A JavaScript batch or transaction ignores `PRAGMA foreign_keys` (open)](bug-javascript-batch-ignores-a-pragma.md)
+- [A JavaScript copy's update shifts a generated column (open)](bug-javascript-push-shifts-a-generated-column.md)
 - [A replica that was killed as it saved a pull failed every later one](bug-killed-replica-fails-every-pull.md)
 - [Knex failed for good after a large pipeline](bug-knex-dies-after-a-large-pipeline.md)
 - [A late replica erased another's local write](bug-late-replica-erases-anothers-local-write.md)

@@ -13,6 +13,7 @@
 - [An erasure that met a suspend dropped that wake's usage](bug-erasure-beside-a-suspend-drops-usage.md)
 - [Escaped text filled a compute's memory](bug-escaped-text-fills-a-computes-memory.md)
 - [An outage of the catalog broke the admin's export](bug-export-breaks-in-a-catalog-outage.md)
+- [Feeds and shapes waited for the room that they held](bug-feeds-wait-for-the-room-that-they-hold.md)
 - [A first quota overlooked recent growth](bug-first-quota-overlooks-recent-growth.md)
 - [Followers of a sleeping database kept the catalog busy](bug-followers-of-a-sleeping-database-flood-the-catalog.md)
 - [Fragments between pongs escaped the limits](bug-fragments-between-pongs-escape-the-limits.md)

@@ -10,6 +10,7 @@
 - [A preview's migration replaced production's](bug-previews-migration-replaces-productions.md)
 - [A read-only token ended a writer's transaction](bug-read-only-token-ends-a-writers-transaction.md)
 - [A read-only token turned off other streams' constraints](bug-read-only-token-turns-off-constraints.md)
+- [`resume` took the wrong one of two migrations with one name](bug-resume-takes-the-wrong-namesake.md)
 - [A revocation returned while a compute could still serve the token](bug-revocation-returns-before-a-lease-ends.md)
 - [A revoked token's socket spent its team's budget](bug-revoked-socket-spends-the-budget.md)
 - [A team's revocation missed its trash](bug-revoked-tokens-return-with-an-undelete.md)

@@ -70,6 +70,7 @@ async fn every_stored_cluster_opens() {
         "0.2.0-b208504.tar.gz",
         "0.2.0-7bae59b3.tar.gz",
         "0.3.0.tar.gz",
+        "0.4.0.tar.gz",
     ] {
         assert!(archives.iter().any(|archive| archive.ends_with(release)), "{release} is gone");
     }
