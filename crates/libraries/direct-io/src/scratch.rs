@@ -98,7 +98,11 @@ impl ScratchFile {
 
     /// Writes some small pieces, each at its offset, for the price of one wait.
     pub fn write_each(&self, pieces: Vec<(u64, Vec<u8>)>) -> io::Result<()> {
-        self.call(move |file| pieces.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset)))
+        // They come back, so that the thread which allocated them frees them.
+        let write = move |file: &File| {
+            pieces.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset)).map(|()| pieces)
+        };
+        self.call(write).map(drop)
     }
 
     pub fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
