@@ -430,3 +430,10 @@ async fn random_damage_is_refused_whenever_sqlite_finds_it() {
     // Much of the damage falls in values, which no check can see. Both outcomes must be common.
     assert!((seeds / 4..seeds * 3 / 4).contains(&refused), "{refused} were refused");
 }
+
+#[tokio::test]
+async fn no_more_than_64_mib_of_a_schema_is_gathered() {
+    let view = |at| format!("CREATE VIEW v{at} AS SELECT /* {} */ 1;", "x".repeat(23_000_000));
+    let refusal = round_trip(&build("", &String::from_iter((0..3).map(view))), u64::MAX).await.err();
+    assert!(refusal.is_some_and(|it| it.to_string().contains("schema is over 64 MiB")));
+}

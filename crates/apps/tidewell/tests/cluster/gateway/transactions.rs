@@ -286,8 +286,8 @@ async fn a_socket_owes_only_a_few_pongs_however_many_streams_wait_for_one() {
 /// The compute dies once the first of two transactions is in the log.
 #[tokio::test]
 async fn a_repeat_on_a_socket_never_answers_for_an_earlier_transaction() {
-    let (cluster, shop) = shop(&[]).await;
-    shop.run("SELECT 1").await;
+    let cluster = start(&["--computes", "2"]).await;
+    cluster.api().create("shop").await.run("CREATE TABLE t (v)").await;
     let source = r#"import assert from "node:assert/strict"; import { ready } from "./sockets.js";
         import { setTimeout as sleep } from "node:timers/promises";
         const socket = await ready(), signal = (name, pids) => pids.split(" ").forEach((pid) => process.kill(+pid, name));

@@ -116,16 +116,15 @@ async fn the_names_of_its_columns_count_towards_a_lines_limit() {
 }
 
 #[tokio::test]
-async fn an_export_gathers_no_more_of_a_schema_than_an_import_takes() {
+async fn a_schema_cannot_outgrow_what_an_export_gathers() {
     let cluster = start(&[]).await;
     let api = cluster.api();
     let database = api.create("long").await;
-    for at in 0..3 {
-        database.run(&format!("CREATE VIEW v{at} AS SELECT /* {} */ 1", "x".repeat(23_000_000))).await;
+    let view = |at| format!("CREATE VIEW v{at} AS SELECT /* {} */ 1", "x".repeat(23_000_000));
+    for at in 0..2 {
+        database.run(&view(at)).await;
     }
-    let export = || Api::send(api.request("GET", "/api/v1/databases/long/file"));
-    let refusal = export().await.expect_err("it is exported");
-    assert!(refusal.status == 400 && refusal.message.contains("schema is over 64 MiB"), "{refusal:?}");
-    database.run("DROP VIEW v0").await;
-    export().await.unwrap();
+    let refusal = database.stream().execute(&view(2), &[]).await.expect_err("it is stored");
+    assert!(refusal.code == "SQLITE_FULL" && refusal.message.contains("over 64 MiB"), "{refusal:?}");
+    Api::send(api.request("GET", "/api/v1/databases/long/file")).await.unwrap();
 }
