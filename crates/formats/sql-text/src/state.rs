@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use prost::Message;
+use serde::Deserialize;
 use tidewell_hrana::{Error, code};
 
 const STORED_TEXTS_MAX: usize = 256;
@@ -49,6 +50,16 @@ struct Fields {
     wants_keys: bool,
     #[prost(bool, tag = 10)]
     may_commit_temp_objects: bool,
+}
+
+/// The start of the state in a baton of version 2, as postcard. Later releases of that version add `own_commits`.
+#[derive(Deserialize)]
+struct Untagged {
+    pragmas: BTreeMap<String, i64>,
+    stored_sql: BTreeMap<i32, Arc<str>>,
+    counters: [i64; 3],
+    in_transaction: bool,
+    has_temp_objects: bool,
 }
 
 /// What SQL's functions of the same names give.
@@ -138,6 +149,22 @@ impl SessionState {
         })
     }
 
+    /// Reads the state in a baton of version 2.
+    pub fn decode_untagged(bytes: &[u8]) -> Option<Self> {
+        let (old, rest) = postcard::take_from_bytes::<Untagged>(bytes).ok()?;
+        let [last_insert_rowid, changes, total_changes] = old.counters;
+        Some(Self {
+            pragmas: old.pragmas,
+            stored_sql: old.stored_sql,
+            counters: Counters { last_insert_rowid, changes, total_changes },
+            in_transaction: old.in_transaction,
+            has_temp_objects: old.has_temp_objects,
+            own_commits: postcard::from_bytes(rest).unwrap_or_default(),
+            wants_keys: false,
+            may_commit_temp_objects: false,
+        })
+    }
+
     pub fn store_sql(&mut self, id: i32, sql: &str) -> Result<(), Error> {
         self.stored_sql.remove(&id);
         if self.stored_sql.len() >= STORED_TEXTS_MAX {
@@ -154,13 +181,16 @@ impl SessionState {
 }
 
 #[test]
-fn keeps_its_bytes() {
+fn reads_the_bytes_of_each_version_of_the_baton() {
     let state = SessionState {
         pragmas: [("recursive_triggers".into(), 1)].into(),
         counters: Counters { last_insert_rowid: 7, changes: 1, total_changes: 1 },
         own_commits: 3,
         ..SessionState::default()
     };
+    // Release 0.2.0 could append notes of its own.
+    let untagged = b"\x01\x12recursive_triggers\x02\x00\x0e\x02\x02\x00\x00\x03\x00\x01\x05";
+    assert_eq!(SessionState::decode_untagged(untagged).as_ref(), Some(&state));
     let tagged = b"\x0a\x16\x0a\x12recursive_triggers\x10\x02\x18\x0e\x20\x02\x28\x02\x40\x03";
     assert_eq!((&state.encode()[..], SessionState::decode(tagged).as_ref()), (&tagged[..], Some(&state)));
 }

@@ -36,6 +36,8 @@ pub struct Baton {
     pub writable: bool,
     /// PRAGMAs, stored SQL and the last rowid, as the engine encodes them.
     pub session: Bytes,
+    /// `session` comes from a baton of version 2, and no compute has written it since.
+    pub has_untagged_session: bool,
 }
 
 impl Baton {
@@ -140,6 +142,7 @@ mod tests {
             temporary: false,
             writable: true,
             session: session.into(),
+            has_untagged_session: false,
         }
     }
 
@@ -147,6 +150,25 @@ mod tests {
     fn an_abandoned_baton_stays_in_its_transaction_and_leads_to_no_connection() {
         let baton = held(vec![1]).abandoned();
         assert_eq!((baton.in_transaction(), baton.held_by), (true, None));
+    }
+
+    /// Release 0.2.0 issued these after `BEGIN ` and after its `ROLLBACK`. They are signed anew for this test's key.
+    #[test]
+    fn reads_version_2_and_seals_it_again_whole() {
+        let key = BatonKey::new(&["secret"]);
+        let [open, rolled_back] = [
+            "VFdidAIAOwAAAK1NZLv4sY2XlMFR9aLxKiux2emBgNicuOMBAQABCWNvbXB1dGUtMbco5_Ll-zZrAQABCAAAAAAAAQAAvkS2ofuH05fTZ6q5Hczz_S25COU",
+            "VFdidAIAPQAAAK1NZLv4sY2XlMFR9aLxKiux2emBgNicuOMBAwAACQABHAEScmVjdXJzaXZlX3RyaWdnZXJzAgAOAgIAAADoJp07ZvUT6OelFqJ7nnNJeBP4sw",
+        ]
+        .map(|text| key.read(text).unwrap());
+        assert_eq!(open.state, StreamState { standing: Standing::Open, is_for_one_transaction: true });
+        assert_eq!(open.held_by.as_ref().unwrap().node, "compute-1".into());
+        assert_eq!((&open.session[..], open.has_untagged_session), (&[0, 0, 0, 0, 0, 1, 0, 0][..], true));
+        assert!(rolled_back.state.awaits_begin());
+        assert_eq!((rolled_back.sequence, rolled_back.writable, rolled_back.dialect), (3, true, None));
+        for baton in [open, rolled_back] {
+            assert_eq!(key.read(&key.seal(&baton)), Some(baton));
+        }
     }
 
     #[test]

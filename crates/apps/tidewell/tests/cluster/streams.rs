@@ -1,7 +1,11 @@
 //! Streams and transactions, as a client sees them across waits, suspends and fail-overs.
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tidewell_core::{DatabaseId, Format};
+use tidewell_node::Credentials;
 use tidewell_testkit::{Answer, Api, Failure, eventually};
+use tidewell_wire::signed::Signer;
 
 fn code(answer: Result<Answer, Failure>) -> (u16, String) {
     let failure = answer.unwrap_err();
@@ -238,4 +242,64 @@ async fn a_flood_of_open_transactions_hurts_only_its_own_database() {
     first.rows("CREATE TABLE t (n)").await;
     first.rows("COMMIT").await;
     flooded.stream().rows("BEGIN").await;
+}
+
+/// As every release up to 73f3dc6 wrote it.
+#[derive(Serialize, Deserialize)]
+struct EarlierBaton {
+    database: DatabaseId,
+    stream: u64,
+    sequence: u64,
+    position: u64,
+    held_by: Option<(String, [u8; 8])>,
+    /// None, open or aborted.
+    transaction: u8,
+    temporary: bool,
+    writable: bool,
+    session: Vec<u8>,
+}
+
+impl Format for EarlierBaton {
+    const NAME: &'static str = "baton";
+    const MAGIC: [u8; 4] = *b"TWbt";
+    const VERSION: u16 = 2;
+}
+
+#[tokio::test]
+async fn a_stream_carries_on_from_an_earlier_releases_baton() {
+    let cluster = crate::start(&[]).await;
+    let (api, shop) = (cluster.api(), cluster.api().create("shop").await);
+    shop.run("CREATE TABLE t (v)").await;
+    let secret = Credentials::load(&cluster.dir().join("credentials.json")).unwrap().secret;
+    let database = api.show("shop").await["id"].as_str().unwrap().parse().unwrap();
+    let earlier = |transaction: u8, end: &[u8]| {
+        // One PRAGMA, no stored SQL, a last rowid of 7 and the other counters, and the two flags.
+        let state = [&b"\x01\x0cforeign_keys\x00\x00\x0e\x02\x02"[..], &[transaction.min(1), 0], end];
+        let baton = EarlierBaton {
+            database,
+            stream: 5,
+            sequence: 3,
+            position: 1,
+            held_by: (transaction == 1).then(|| ("compute-1".into(), [9; 8])),
+            transaction,
+            temporary: false,
+            writable: true,
+            session: state.concat(),
+        };
+        let mut stream = shop.stream();
+        stream.baton = Signer::new(&[&secret], "tidewell baton").seal(&baton).into();
+        stream
+    };
+    // 73f3dc6 ends the state with a count of the stream's commits, and 4866da0 doesn't.
+    for end in [&[4][..], &[]] {
+        for transaction in 0..3 {
+            let mut stream = earlier(transaction, end);
+            if transaction > 0 {
+                assert_eq!(code(stream.execute("INSERT INTO t VALUES (1)", &[]).await), aborted());
+                stream.rows("ROLLBACK").await;
+            }
+            assert_eq!(stream.rows("PRAGMA foreign_keys").await, json!([[0]]));
+            assert_eq!(stream.rows("SELECT last_insert_rowid(), count(*) FROM t").await, json!([[7, 0]]));
+        }
+    }
 }

@@ -1,13 +1,13 @@
 //! A baton's bytes.
 //!
-//! Batons never expire, so they have numbered fields: a later field takes
+//! Batons never expire, so every release reads those of all others. Version 3 has numbered fields: a later field takes
 //! the next number, is zero in older batons, and is skipped by older nodes.
 
 use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{DatabaseId, Format, Incarnation, Position};
-use tidewell_hrana::StreamState;
+use tidewell_hrana::{Standing, StreamState};
 
 use super::Baton;
 use crate::row::Process;
@@ -51,7 +51,28 @@ struct Fields {
     writable: bool,
     #[prost(bytes = "bytes", tag = 13)]
     session: Bytes,
-    // The tag 14 has been used.
+    #[prost(bool, tag = 14)]
+    has_untagged_session: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version2 {
+    database: DatabaseId,
+    /// Its lowest bit says that the stream was opened for one transaction.
+    stream: u64,
+    sequence: u64,
+    position: Position,
+    held_by: Option<Process>,
+    standing: u8,
+    temporary: bool,
+    writable: bool,
+    session: Bytes,
+}
+
+impl Format for Version2 {
+    const NAME: &'static str = Version3::NAME;
+    const MAGIC: [u8; 4] = Version3::MAGIC;
+    const VERSION: u16 = 2;
 }
 
 pub fn seal(signer: &Signer, baton: &Baton) -> String {
@@ -69,12 +90,13 @@ pub fn seal(signer: &Signer, baton: &Baton) -> String {
         temporary: baton.temporary,
         writable: baton.writable,
         session: baton.session.clone(),
+        has_untagged_session: baton.has_untagged_session,
     };
     signer.seal(&Version3(fields.encode_to_vec().into()))
 }
 
 pub fn open(signer: &Signer, text: &str) -> Option<Baton> {
-    let Version3(bytes) = signer.open(text)?;
+    let Some(Version3(bytes)) = signer.open(text) else { return from_version_2(signer.open(text)?) };
     let fields = Fields::decode(bytes).ok()?;
     let incarnation = Incarnation(fields.holders_incarnation);
     Some(Baton {
@@ -91,6 +113,41 @@ pub fn open(signer: &Signer, text: &str) -> Option<Baton> {
         temporary: fields.temporary,
         writable: fields.writable,
         session: fields.session,
+        has_untagged_session: fields.has_untagged_session,
+    })
+}
+
+fn from_version_2(old: Version2) -> Option<Baton> {
+    /// The standing after a `ROLLBACK` of `@tursodatabase/serverless`.
+    const DISMISSED: u8 = 9;
+    let is_for_one_transaction = old.stream & 1 == 1;
+    let state = match old.standing {
+        DISMISSED if is_for_one_transaction => {
+            StreamState { standing: Standing::Ended, is_for_one_transaction }
+        }
+        DISMISSED => StreamState::default(),
+        number => {
+            let standing = Standing::try_from(i32::from(number)).ok()?;
+            StreamState {
+                standing,
+                is_for_one_transaction: is_for_one_transaction && !standing.shows_autocommit(),
+            }
+        }
+    };
+    let Version2 { database, stream, sequence, position, held_by, temporary, writable, session, .. } = old;
+    let (dialect, has_untagged_session) = (None, true);
+    Some(Baton {
+        database,
+        stream,
+        sequence,
+        position,
+        held_by,
+        state,
+        dialect,
+        temporary,
+        writable,
+        session,
+        has_untagged_session,
     })
 }
 

@@ -1,6 +1,7 @@
 //! `PRAGMA data_version` moves when another stream commits, and only then.
 
 use tidewell_hrana::Stmt;
+use tidewell_sql_text::SessionState;
 use tidewell_streams::Session;
 
 use crate::host::{Client, TestDb};
@@ -69,4 +70,9 @@ async fn a_lost_commit_hides_no_other() {
     watcher.doubt_commits();
     new.stream().ok("INSERT INTO t VALUES ('kept')").await;
     assert!(has_moved(&mut new.database.session(watcher.state().clone()), last).await);
+}
+
+#[test]
+fn a_state_from_before_commits_were_counted_still_opens() {
+    assert_eq!(SessionState::decode_untagged(&[0; 7]), Some(SessionState::default()));
 }

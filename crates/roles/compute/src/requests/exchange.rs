@@ -396,6 +396,7 @@ impl Exchange {
             temporary: session.has_temp_objects(),
             writable: self.writable,
             session: session.encode().into(),
+            has_untagged_session: false,
         })
     }
 

@@ -65,7 +65,9 @@ pub async fn resume(
         }
     }
 
-    let state = SessionState::decode(&baton.session)
+    let decode =
+        if baton.has_untagged_session { SessionState::decode_untagged } else { SessionState::decode };
+    let state = decode(&baton.session)
         .ok_or_else(|| failure::invalid(400, code::STREAM_EXPIRED, "the baton's session can't be read"))?;
     if committed_at.is_none() && (baton.in_transaction() || baton.temporary) {
         // A gateway may have given up on this stream's connection, and then nothing else will end its transaction.
