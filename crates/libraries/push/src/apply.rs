@@ -156,7 +156,7 @@ impl<'r> Changes<'r> {
                 let result = request
                     .execute(&with_clause(&Stmt { sql: Some(plain.into()), ..stmt.clone() }, "ABORT"))?;
                 if result.affected_row_count == 0 && triggers.on(name).may_skip {
-                    lag.lock().note_skipped(name, row)?;
+                    lag.lock().note_skipped(name, row, slot)?;
                 }
                 Ok(result)
             }

@@ -154,6 +154,7 @@ impl Lag {
         for part in Vec::from_iter(self.parts(table, row)) {
             self.settle(table, (row, part));
         }
+        self.settle(table, (slot, Part::Removed));
         let fits = self.unrepeated.get(&cause) <= Some(&0)
             || self.note(table, (slot, Part::Deleted), false, cause.into());
         fits.then_some(()).ok_or_else(|| SqliteError::out_of_memory().into())
@@ -165,8 +166,9 @@ impl Lag {
             .ok_or_else(SqliteError::out_of_memory)
     }
 
-    pub fn note_skipped(&mut self, table: &str, row: u64) -> Result<(), SqliteError> {
-        self.note(table, (row, Part::Removed), false, 0).then_some(()).ok_or_else(SqliteError::out_of_memory)
+    pub fn note_skipped(&mut self, table: &str, row: u64, slot: u64) -> Result<(), SqliteError> {
+        let fits = [row, slot].into_iter().all(|key| self.note(table, (key, Part::Removed), false, 0));
+        fits.then_some(()).ok_or_else(SqliteError::out_of_memory)
     }
 
     /// Due before a deletion, and before an update of a reference.
@@ -191,7 +193,7 @@ impl Lag {
 
     /// Due before a change gives a row this key.
     pub fn take_key(&mut self, table: &str, row: u64, slot: u64) -> Result<(), Error> {
-        self.require_not_removed(table, row)?;
+        [row, slot].into_iter().try_for_each(|key| self.require_not_removed(table, key))?;
         let deleted = self.settle(table, (slot, Part::Deleted));
         if deleted.is_some_and(|it| self.unrepeated.get(&(it.value as u32)) > Some(&0)) {
             return Err(refusal(format_args!(

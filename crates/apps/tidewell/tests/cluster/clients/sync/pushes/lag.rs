@@ -67,11 +67,16 @@ async fn a_save_brings_back_no_value_whose_insert_a_trigger_has_skipped() {
         ["INSERT INTO users VALUES ('c', 'spam'), ('d', 'spam')", "INSERT INTO users VALUES ('e', 1)"];
     assert_eq!(after_pushing(skip, &writes, "SELECT count(*) FROM users").await, Some(json!(3)));
     let skip = format!("ALTER TABLE users ADD text; {skip}");
-    let writes = [
-        "INSERT INTO users VALUES ('c', 'spam', 'skipped')",
-        "INSERT INTO users VALUES ('c', 1, 'new') ON CONFLICT (id) DO UPDATE SET n = 1",
-    ];
-    assert_eq!(after_pushing(&skip, &writes, "SELECT text FROM users WHERE id = 'c'").await, None);
+    for (skipped, saved) in [('c', 'c'), ('c', 'C'), ('C', 'c')] {
+        let writes = [
+            &*format!("INSERT INTO users VALUES ('{skipped}', 'spam', 'skipped')"),
+            &format!(
+                "INSERT INTO users VALUES ('{saved}', 1, 'new') ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = 1"
+            ),
+        ];
+        let text = after_pushing(&skip, &writes, "SELECT text FROM users WHERE id = 'c'").await;
+        assert_eq!(text, None, "{skipped}, then {saved}");
+    }
 }
 
 /// The push has the same bytes as a Save that leaves the counter alone.
