@@ -9,6 +9,8 @@ An independent tester found both cases, before any release had their code.
 
 The second changes only which finished records `StartWithin` drops, and that still depends on the table and the command alone.
 
+That fix left a narrow token's record from before version 10 beside its successor, since the catalog doesn't know the old one's reach. `resume` then took the old script. So the gateway passes over a record if a later one has its selection and its reach.
+
 **Cost.** When a group's token resumes a migration that the team's token started, the team's `show` still gives its own stopped record.
 
-**Tests.** `preview_tokens::a_name_that_has_stopped_on_two_selections_is_not_resumed_on_just_one` and `a_previews_draft_leaves_the_teams_migration_of_the_same_previews`.
+**Tests.** `preview_tokens::a_name_that_has_stopped_on_two_selections_is_not_resumed_on_just_one`, `a_previews_draft_leaves_the_teams_migration_of_the_same_previews` and `resume_passes_over_a_draft_that_was_replaced_across_an_upgrade`.

@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tidewell_testkit::{Api, Cluster, eventually};
+use tidewell_wire::version::Version;
 
 use super::{refused, with_new_token};
 use crate::{TIDEWELL, fails, start, succeeds};
@@ -288,4 +289,27 @@ async fn the_audit_log_has_the_attempts_of_tokens_that_manage_nothing_until_they
     let authors = Value::from_iter(refusals.map(|it| it["token"].as_str().or(it["by"].as_str())));
     assert_eq!(authors, json!(["app", "app", "database", "database"]));
     refused(Api::send(own.request("GET", "/v1/locations")).await, 401, "AUTH_JWT_INVALID");
+}
+
+#[tokio::test]
+async fn resume_passes_over_a_draft_that_was_replaced_across_an_upgrade() {
+    let roles = ["catalog", "log", "page", "compute", "gateway"];
+    let older = roles.map(|role| format!("--node-option={role}=--newest-version=9"));
+    let mut cluster = start(&older.each_ref().map(String::as_str)).await;
+    let (api, (_, job)) = (cluster.api(), team_and_job(&cluster).await);
+    job.post("databases", branch("pr-1")).await;
+    migrate(&job, "plans", "pr-", "CREATE TABLE plans (name)").await;
+    for node in Vec::from_iter(roles.iter().flat_map(|role| cluster.names(role))) {
+        cluster.restart_with(&node, &[&format!("--newest-version={}", Version::NEWEST)]).await;
+    }
+    let finalize = async || api.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
+    eventually("it is final", async || finalize().await["cluster_version"] == Version::NEWEST.0).await;
+    cluster.restart("gateway-1").await;
+    api.wait_until_healthy().await;
+
+    job.post("databases/pr-1/reset", json!({})).await;
+    migrate(&job, "plans", "pr-", "CREATE TABLE plans (name, price)").await;
+    job.post("databases/pr-1/reset", json!({})).await;
+    until_done(&job, "migrations/plans/resume", Value::Null).await;
+    job.database("pr-1").run("SELECT price FROM plans").await;
 }

@@ -54,6 +54,11 @@ impl Gateway {
         if found.iter().any(|it| self.is_own(caller, it)) {
             found.retain(|it| self.is_own(caller, it));
         }
+        // The catalog doesn't know the reach of one from before version 10, so it keeps that beside its successor.
+        let starter = |it: &Migration| Some((it.selection.clone(), label(&self.reach_of(it)?)));
+        let starters = Vec::from_iter(found.iter().map(starter));
+        let mut later = starters.iter();
+        found.retain(|_| later.next().is_some_and(|it| it.is_none() || !later.as_slice().contains(it)));
         let absent = || Failure::not_found(format_args!("there is no migration named {name:?}"));
         Ok(Namesakes { running, latest: found.pop().ok_or_else(absent)?, earlier: found })
     }
