@@ -15,3 +15,5 @@ An independent tester found it. With the disk frozen, a statement that spilled k
 **Left.** On a file system that lacks `RWF_NOWAIT`, reads stay on the caller's thread, and one that reaches a stalled device still hangs.
 
 **Tests.** `a_call_that_hangs_fails_and_so_do_the_others_in_its_folder_until_it_ends`, `a_disk_that_stalls_fails_the_work_that_needs_it` and `what_was_taken_stays_readable_when_the_disk_refuses_it`.
+
+**What it broke.** A confined node waited 10 s for its helper, which was now longer than a scratch file's patience. So a paused helper was logged as a stalled disk, and its test failed. The helper now gets 5 s.

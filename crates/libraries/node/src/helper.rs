@@ -36,7 +36,8 @@ pub(crate) const ERRANDS: &str = "TIDEWELL_ERRANDS";
 pub(crate) const KEYS: u8 = 0;
 pub(crate) const NAMELESS_FILE: u8 = 1;
 pub(crate) const FIRST_FILE: u8 = 2;
-const OPENING_TIME_MAX: Duration = Duration::from_secs(10);
+/// Less than a scratch file waits for its disk, so that the log names the helper and not the disk.
+const OPENING_TIME_MAX: Duration = Duration::from_secs(5);
 const NO_ANSWER: &str =
     "a folder is closed to this node, and its helper gives no answer, so restart the node";
 
