@@ -9,6 +9,7 @@
 - [One row dated 9999-12-31 failed Django's queries by date](bug-djangos-dates-end-a-day-early.md)
 - [Django's schema editor was refused in a transaction, although keys were off](bug-djangos-schema-editor-is-refused-with-keys-off.md)
 - [Drizzle's `migrate()` with nothing to do stopped every cascade under its token](bug-empty-migration-stops-cascades.md)
+- [Every request built a search for a push](bug-every-request-builds-a-search-for-a-push.md)
 - [`executemany` dropped the rows before an error](bug-executemany-drops-rows.md)
 - [A table that was named like a shadow left the feed, and turned read-only](bug-feed-drops-a-table-named-like-a-shadow.md)
 - [The feed gave two rows one key](bug-feed-gives-two-rows-one-key.md)

@@ -11,6 +11,8 @@
 //!
 //! A gateway cuts a large push into pieces of that form, on one stream. They have [`JOINT`] at the ends where they meet.
 
+use std::sync::LazyLock;
+
 use memchr::memmem;
 
 use crate::{BatchResult, Step, Stmt, StreamRequest, Value};
@@ -104,7 +106,9 @@ pub fn finds_no_mark(result: &BatchResult) -> bool {
 
 /// Whether a pipeline's JSON begins as a push's does.
 pub fn seems_a_push(json: &[u8]) -> bool {
-    memmem::find(&json[..json.len().min(OPENING_BYTES)], CREATE_MARKS.as_bytes()).is_some()
+    // Making this takes a twentieth of a commit's instructions.
+    static FINDER: LazyLock<memmem::Finder<'_>> = LazyLock::new(|| memmem::Finder::new(CREATE_MARKS));
+    FINDER.find(&json[..json.len().min(OPENING_BYTES)]).is_some()
 }
 
 /// Whether it also has a push's mark.

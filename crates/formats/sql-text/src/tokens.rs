@@ -128,9 +128,15 @@ pub(crate) fn has_comment(script: &str, mut test: impl FnMut(&str, &str) -> bool
 }
 
 fn word_bytes(text: &[u8]) -> usize {
-    text.iter()
-        .take_while(|byte| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..))
-        .count()
+    static IS_IN_WORDS: [bool; 256] = {
+        let (mut table, mut byte) = ([true; 256], 0u8);
+        while byte.is_ascii() {
+            table[byte as usize] = byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$');
+            byte += 1;
+        }
+        table
+    };
+    text.iter().position(|&byte| !IS_IN_WORDS[byte as usize]).unwrap_or(text.len())
 }
 
 /// A dot or an exponent's sign is part of a number. So are the letters that follow it, which SQLite refuses.
