@@ -262,3 +262,17 @@ Someone who hadn't written them read these, and ran the cluster's on 0.4.0. The 
 | `a_new_node_serves_nothing…` lets a compute serve from a full disk | Changed on purpose. It requires the version that was heard, and its record afterwards. It doesn't call the compute while that waits |
 | the other new cluster tests: the admin's token, a new column, a like last column, a skipped insert, HTTP/1.0 and `guarded_pushes.py` | Each fails on 0.4.0 for its own fault, as does the new node's. The generator finds wrong rows at its fourth seed |
 | the fault run's pushes use the database's token | As strict. All of 20 pushes in its form were stored under such a token. As before, a run would pass if every push were refused, and now also if no token were issued |
+
+## Testers' own fixes, and tests that the whole check changed
+
+Someone who hadn't written these read them, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| what a migration replaces | The condition is deterministic, and only `StartWithin` reaches it. Before version 10, `Start` leaves the same table as in 0.4.0. But `resume` could take a script that had been replaced across the upgrade. The gateway now passes over that |
+| `Share::take_last` | Memory stays bounded, and no wake-up is lost. One circular wait is left, which ends in 429 after 20 s: a filter's answer shares a pool with feeds that queue for the whole. Nobody has reproduced it. A pool of its own for filters is the fix to try |
+| the lag of pushes | No new wrong row, and no plain insert is refused. A skipped insert's key could come back in another case, which is now refused too |
+| a scratch file's buffers come back to their caller | It hides no excess. The fuzzers count the heap by thread, so they had added up every byte that was written |
+| `a_repeat_on_a_socket_never_answers…` has two computes | As strict. It killed its only one |
+| an export's limit on a schema | The first replacement never reached the export, since a commit or an import now refuses such a schema. A unit test has the old test's steps |
+| the test of 0.2.0's batons was removed with their reader | Wrong, since every release is promised to open earlier ones' batons. Both are back |

@@ -126,3 +126,32 @@ impl Leftovers {
         Ok(record)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    impl Pages for Bytes {
+        fn read(&self, page: PageNo) -> Result<Bytes, Error> {
+            Ok(self.slice((page.0 as usize - 1) * 4096..page.0 as usize * 4096))
+        }
+    }
+
+    /// A database could grow such a schema under an earlier release.
+    #[test]
+    fn an_export_gathers_no_more_of_a_schema_than_an_import_takes() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let database = rusqlite::Connection::open(&file).unwrap();
+        let gathered_after = |sql: &str| {
+            database.execute_batch(sql).unwrap();
+            let pages = Bytes::from(std::fs::read(&file).unwrap());
+            Leftovers::schema(&pages, (pages.len() / 4096) as u32).map(|rows| rows.len())
+        };
+        let view = |at| format!("CREATE VIEW v{at} AS SELECT /* {} */ 1;", "x".repeat(23_000_000));
+        let refusal = gathered_after(&String::from_iter((0..3).map(view))).unwrap_err();
+        assert!(refusal.to_string().contains("schema is over 64 MiB"), "{refusal}");
+        assert_eq!(gathered_after("DROP VIEW v0").unwrap(), 2);
+    }
+}
