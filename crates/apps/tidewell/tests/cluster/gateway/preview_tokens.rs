@@ -299,12 +299,14 @@ async fn resume_passes_over_a_draft_that_was_replaced_across_an_upgrade() {
     let (api, (_, job)) = (cluster.api(), team_and_job(&cluster).await);
     job.post("databases", branch("pr-1")).await;
     migrate(&job, "plans", "pr-", "CREATE TABLE plans (name)").await;
+    let newest = format!("--newest-version={}", Version::NEWEST);
     for node in Vec::from_iter(roles.iter().flat_map(|role| cluster.names(role))) {
-        cluster.restart_with(&node, &[&format!("--newest-version={}", Version::NEWEST)]).await;
+        cluster.restart_with(&node, &[&newest]).await;
     }
     let finalize = async || api.call("POST", "upgrade/finalize", json!({})).await.unwrap_or_default();
     eventually("it is final", async || finalize().await["cluster_version"] == Version::NEWEST.0).await;
-    cluster.restart("gateway-1").await;
+    // It has heard of that once it is back.
+    cluster.restart_with("gateway-1", &[&newest]).await;
     api.wait_until_healthy().await;
 
     job.post("databases/pr-1/reset", json!({})).await;
