@@ -31,6 +31,8 @@ Two more differ from an ordinary client, as the manual allows. `RESTRICT` is che
 - A gateway, a compute, a page server and a log node on empty folders, each while the catalog was down. The gateway gave 503 until that was back, and the others stopped no read.
 - Five rebuilds of the catalog, beside empty nodes of each role and then of all four. Every node was healthy within 4 s, and the next push was stored.
 
+After the last fix, the model's generator ran 2,000 new programs, from seed 70,000. Of their pushes, 4,506 were right, 2,908 were refused and none was wrong. It excused 86.
+
 ## Cost
 
 These are the computes' seconds of CPU, from one run each on a loaded machine. **The rule's build is a debug one and 0.4.0's is not,** so the ratios are upper bounds.
