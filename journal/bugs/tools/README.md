@@ -6,4 +6,5 @@
 - [The comparison with SQLite looked away from lost transactions](bug-comparison-with-sqlite-skips-lost-transactions.md)
 - [The console changed more than its user had](bug-console-changes-more-than-the-user.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [A stored cluster got its store's old port](bug-stored-cluster-gets-its-stores-old-port.md)
 - [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)

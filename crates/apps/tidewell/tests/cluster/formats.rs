@@ -98,6 +98,8 @@ async fn check(archive: &Path) {
         // Some of its old ports would be taken now and then, so all of them are.
         let ports: BTreeMap<String, u16> = serde_json::from_slice(&read("ports.json")).unwrap();
         let _taken: Vec<_> = ports.into_values().map(take_port).collect();
+        // One of them may come free again. With only the store where it was, a rebuild would pass for a rehearsal.
+        fs::remove_file(cluster.dir().join("ports.json")).unwrap();
         let mut flags = [&FLAGS[..], &["--store-latency-ms=0..2", "--store-error-rate=0"]].concat();
         // The catalog's backup has formats of its own.
         if rebuild {
