@@ -51,6 +51,18 @@ impl Cluster {
     }
 }
 
+impl Node {
+    /// Kills a page server, which `tidewell up` then starts again with an empty tier.
+    pub fn lose_with_its_tier(&self) -> Result<()> {
+        let lost = self.data_dir.join("lost-tier");
+        self.signal(Signal::SIGSTOP)?;
+        let moved = std::fs::rename(self.data_dir.join("tier"), &lost);
+        self.signal(Signal::SIGKILL)?;
+        tokio::task::spawn_blocking(|| std::fs::remove_dir_all(lost));
+        Ok(moved?)
+    }
+}
+
 fn drop_kernel_cache(folder: &Path) -> Result<()> {
     for entry in std::fs::read_dir(folder)? {
         let path = entry?.path();

@@ -3,6 +3,7 @@
 //! Costs are counted after a warm-up, so the uploads that a period puts off are balanced by those that it inherits. They are
 //! given again with the final suspend, which pays for both and for settling the database.
 
+mod backlog;
 mod costs;
 mod lag;
 
@@ -18,10 +19,11 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use nix::sys::signal::Signal;
 
-use self::{costs::Spent, lag::Unuploaded};
+use self::{backlog::Backlog, costs::Spent, lag::Unuploaded};
 use super::{Bench, churn::count_rounds, crowd::Crowd, fresh_name, positive, seconds};
 use crate::{
     client::hrana::Database,
+    cluster::usage,
     data::{
         events::{COMMIT_BYTES, Events, Table},
         ledger::{BULK_COMMIT_BYTES, Ledger, Work},
@@ -73,12 +75,15 @@ pub struct Options {
     warm_up: Duration,
     #[arg(long, default_value = "180", value_parser = seconds)]
     seconds: Duration,
-    /// How many other databases each commit once a second, first alone for as long as the warm-up and then beside the writers
+    /// How many other databases each commit once a second, first alone for up to 15 s and then beside the writers
     #[arg(long, default_value_t = 0)]
     neighbours: usize,
     /// Seconds for which the writers then go on, from the moment that their busiest compute is killed
     #[arg(long, default_value = "0", value_parser = seconds)]
     fail_over: Duration,
+    /// Kill their busiest page server then too, and empty its disk
+    #[arg(long, requires = "fail_over")]
+    lose_page_server: bool,
     /// End there, without the final suspend or the check from cold
     #[arg(long)]
     quick: bool,
@@ -110,12 +115,13 @@ pub(super) struct Writer {
     contents: Contents,
     written_bytes: Arc<AtomicU64>,
     unuploaded: Arc<Unuploaded>,
+    backlog: Arc<Backlog>,
 }
 
 impl Writer {
     fn new(database: Database, contents: Contents) -> Self {
-        let (waits, written_bytes, unuploaded) = Default::default();
-        Self { database, waits, contents, written_bytes, unuploaded }
+        let (waits, written_bytes, unuploaded, backlog) = Default::default();
+        Self { database, waits, contents, written_bytes, unuploaded, backlog }
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -169,6 +175,7 @@ impl Writer {
                 }
                 waits.record(due.elapsed());
                 writer.waits.record(due.elapsed());
+                writer.backlog.note(due, Instant::now());
                 Ok(())
             }
         })
@@ -234,9 +241,12 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     let suspend = async |evict| {
         for_each(writers, 512, async |writer| admin.suspend(&writer.database.name, evict).await).await
     };
-    let steady = async |periods: &[(Duration, &str)]| {
+    let steady = async |from, periods: &[(Duration, &str)]| {
+        let (start, length) = (Instant::now(), periods[periods.len() - 1].0);
         let periods = Vec::from_iter(periods.iter().map(|&(end, name)| (end, report.waits(name))));
-        try_join_all(writers.iter().map(|writer| writer.steady(bench, &periods))).await.map(drop)
+        try_join_all(writers.iter().map(|writer| writer.steady(bench, &periods))).await?;
+        backlog::report(report, from, writers.iter().map(|writer| &*writer.backlog), start..start + length);
+        anyhow::Ok(())
     };
     let take_bytes = || writers.iter().map(|it| it.written_bytes.swap(0, Relaxed)).sum::<u64>() as f64;
     let crowd =
@@ -246,7 +256,7 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         false => crowd.steady(bench, 1.0, length, report.waits(&format!("neighbour's commit, {when}"))).await,
     };
     suspend(true).await?;
-    neighbours(options.warm_up, "alone").await?;
+    neighbours(COLD_TIME.min(options.warm_up), "alone").await?;
 
     bench.say("starting from cold");
     bench.meet().await?;
@@ -270,7 +280,8 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         Spent::so_far(bench).await?.report(bench, &before, bytes);
         Ok((before, bytes))
     };
-    let ((), (before, bytes)) = tokio::try_join!(bench.watching_logs(steady(&periods)), measuring)?;
+    let ((), (before, bytes)) =
+        tokio::try_join!(bench.watching_logs(steady("from cold", &periods)), measuring)?;
     bench.meet().await?;
     if options.quick || !options.fail_over.is_zero() {
         bench.report_peak_memory()?;
@@ -278,11 +289,20 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     if !options.fail_over.is_zero() {
         bench.say("failing over");
         if shard.index == 0 {
-            bench.busiest("compute").await?[0].signal(Signal::SIGKILL)?;
+            let compute = &bench.busiest("compute").await?[0];
+            if options.lose_page_server {
+                bench.busiest("page").await?[0].lose_with_its_tier()?;
+            }
+            compute.signal(Signal::SIGKILL)?;
         }
         let first = (COLD_TIME.min(options.fail_over), "commit after a fail-over, first 15 s");
-        steady(&[first, (options.fail_over, "commit after a fail-over, from 15 s")]).await?;
+        steady("after the fail-over", &[first, (options.fail_over, "commit after a fail-over, from 15 s")])
+            .await?;
         bench.meet().await?;
+        bench
+            .by_role(usage::peak_memory_bytes)?
+            .scaled(1e-6)
+            .report(report, "peak memory MB, after the fail-over");
     }
     if options.quick {
         let names = writers.iter().map(|it| &it.database).chain(crowd.members.iter().map(|it| &it.0));
