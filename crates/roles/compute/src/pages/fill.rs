@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -156,6 +157,7 @@ impl Pages {
         while !wanted.is_empty() {
             let reply = timeout(request.patience, replies.next()).await.ok()??.ok()?.ok()?;
             self.check_reply(&reply, |version| wanted.remove(&version)).ok()?;
+            self.filled.fetch_add(reply.pages.len() as u64, Relaxed);
             let is_in_doubt = {
                 let mut versions = self.versions();
                 versions.trust.hear(reply.doubt);

@@ -3,6 +3,7 @@
 //! A database that *keeps missing* gets a shelf in the disk cache, and a [fill](super::fill).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -90,6 +91,7 @@ impl Pages {
             }
         }
         drop(versions);
+        self.recalled.fetch_add(found.len() as u64, Relaxed);
         found.into_iter().for_each(|(version, image)| take(version, image));
         left
     }

@@ -44,6 +44,10 @@ pub struct Pages {
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
     pub fetched: AtomicU64,
+    /// Those of them that a fill brought.
+    pub filled: AtomicU64,
+    /// How many have come from the disk cache.
+    pub recalled: AtomicU64,
     pub(super) is_asking_ahead: AtomicBool,
 }
 
@@ -63,6 +67,8 @@ impl Pages {
             fill: Mutex::default(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
+            filled: AtomicU64::new(0),
+            recalled: AtomicU64::new(0),
             is_asking_ahead: AtomicBool::new(false),
         });
         // It may never read a page, and its page server would then look for none of its objects.
