@@ -8,6 +8,7 @@ mod hidden_damage;
 mod known_damage;
 mod lost_commits;
 mod lost_objects;
+mod storms;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;

@@ -5,23 +5,25 @@
 //! time, and teams take turns. Residents have their own, so that no foothold holds one up. Each *visit* starts afresh from
 //! the catalog's row, so none depends on an earlier one.
 //!
-//! A foothold that nobody has asked for is copied only while its database is idle and there is no storm.
+//! A foothold that nobody has asked for has no look in a storm. It is copied only while there is none and its database is idle.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::select_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use tidewell_core::{DatabaseId, HeadRef};
 use tidewell_layer_format::Error;
 use tidewell_layer_reader::{Head, Holdings, Lack, Store};
+use tidewell_wire::catalog::ReadRows;
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::Row;
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Residents, State, moves};
+use super::gaps::{Lane, Place, Rank};
+use super::{Copying, ROWS_AT_ONCE, Residents, State, moves};
 use crate::context::judge_by_row;
 use crate::failure::RETRY_PAUSE;
 
@@ -29,6 +31,10 @@ const HELPING_BYTES: u64 = 512 << 20;
 /// With requests of 8 MiB, that is about 200 MB/s from a slow store.
 const REQUESTS_AT_ONCE: usize = 6;
 const YIELD_PAUSE: Duration = Duration::from_millis(50);
+/// News that comes within this time shares one read of the catalog.
+const GATHERING_PAUSE: Duration = Duration::from_millis(50);
+/// The rest of the rows that were read together are then read again, if a storm hasn't begun meanwhile.
+const ROWS_LAST: Duration = Duration::from_millis(100);
 /// A store that has failed counts as strained until it has answered some reads, and these may be the only ones.
 const STRAINED_PAUSE: Duration = Duration::from_secs(2);
 /// The pause after a failure doubles so many times.
@@ -41,58 +47,78 @@ const LOOKING: usize = 0;
 const RESIDENTS: usize = 1;
 /// A core takes many small requests, so it takes several at once to fill a link after the loss of a disk.
 const UNASKED: Range<usize> = 2..10;
-/// For footholds that a caller waits for.
 const AWAITED: Range<usize> = 10..13;
 pub const TASKS: usize = AWAITED.end;
 
+fn lane_of(task: usize) -> Lane {
+    match task {
+        RESIDENTS => Lane::Residents,
+        _ if UNASKED.contains(&task) => Lane::Unasked,
+        _ => Lane::Awaited,
+    }
+}
+
 pub async fn look_at_news(residents: &Residents) -> ! {
-    let mut last = DatabaseId(0);
+    let mut count = ROWS_AT_ONCE;
     loop {
-        let next = {
-            let news = &mut residents.state.lock().news;
-            news.range(last..).find(|id| **id != last).or(news.first()).copied().and_then(|id| news.take(&id))
+        let (ids, is_put_off) = {
+            let State { news, wakes, .. } = &mut *residents.state.lock();
+            (news.list(count, wakes.is_storm()), !news.is_empty())
         };
-        let Some(id) = next else {
-            residents.has_news.notified().await;
+        if ids.is_empty() {
+            let has_news = residents.has_news.notified();
+            if is_put_off {
+                _ = timeout(RETRY_PAUSE, has_news).await
+            } else {
+                has_news.await
+            }
+            sleep(GATHERING_PAUSE).await;
+            continue;
+        }
+        let Ok(rows) = residents.context.node.catalog.call(&ReadRows(ids.clone())).await else {
+            sleep(RETRY_PAUSE).await;
             continue;
         };
-        last = id;
-        let cancelled = residents.state.lock().take_in_hand(id, LOOKING);
-        attend(residents, id, LOOKING, cancelled).await;
+        let (read_at, mut looks) = (Instant::now(), ids.into_iter().zip(rows).enumerate());
+        count = loop {
+            let Some((done, (id, row))) = looks.next() else { break ROWS_AT_ONCE.min(2 * count) };
+            if done > 0 && read_at.elapsed() > ROWS_LAST {
+                break ROWS_AT_ONCE.min(2 * done);
+            }
+            let cancelled = {
+                let state = &mut *residents.state.lock();
+                state.news.take(id).then(|| state.take_in_hand(id, LOOKING))
+            };
+            if let Some(cancelled) = cancelled {
+                residents.metrics.looks.inc();
+                attend(residents, id, LOOKING, cancelled, visit(residents, id, row, LOOKING)).await;
+                consume_budget().await;
+            }
+        };
     }
 }
 
 pub async fn fill_gaps(residents: &Residents) -> ! {
-    select_all((RESIDENTS..TASKS).map(|task| Box::pin(keep_copying(residents, task)))).await.0
+    let tasks = (RESIDENTS..TASKS).map(|task| keep_copying(residents, task));
+    tasks.collect::<FuturesUnordered<_>>().next().await.expect("there are tasks")
 }
 
 async fn keep_copying(residents: &Residents, task: usize) -> ! {
-    let mut served_at = BTreeMap::new();
+    let (lane, catalog) = (lane_of(task), &residents.context.node.catalog);
     loop {
-        let (has_gaps, mut may_come_due) = (residents.has_gaps.notified(), false);
-        let next = {
+        let has_gaps = residents.has_gaps.notified();
+        let (next, may_come_due) = {
             let state = &mut *residents.state.lock();
-            let gaps = if AWAITED.contains(&task) { &state.awaited } else { &state.gaps };
-            may_come_due |= !gaps.is_empty();
-            let is_put_off = UNASKED.contains(&task) && state.wakes.is_storm();
-            let due = gaps.iter().filter(|id| !is_put_off && state.may_begin(**id, task));
-            let due: Vec<_> = due.map(|id| (*id, &state.ranking.databases[id], &state.copies[id])).collect();
-            served_at = due
-                .iter()
-                .filter_map(|(id, it, _)| Some((it.tenant(*id), *served_at.get(&it.tenant(*id))?)))
-                .collect();
-            // Somebody waits for a warmed one. Cores go next, and then the one that is soonest done for its wakes.
-            let first = due.into_iter().min_by_key(|(id, it, copy)| {
-                let bytes_a_wake = (copy.lacking_bytes as f64 / it.wakes.max(1.0)) as u64;
-                (served_at.get(&it.tenant(*id)).copied(), it.warmed_at.is_none(), copy.has_core, bytes_a_wake)
-            });
-            let first = first.map(|(id, standing, _)| (id, standing.tenant(id)));
-            first.map(|(id, team)| (id, team, state.take_in_hand(id, task)))
+            let next = state.take_gap(lane).map(|id| (id, state.take_in_hand(id, task)));
+            (next, !state.gaps.is_empty())
         };
         match next {
-            Some((id, team, cancelled)) => {
-                served_at.insert(team, Instant::now());
-                attend(residents, id, task, cancelled).await;
+            Some((id, cancelled)) => {
+                let visit = async {
+                    let row = catalog.row(id).await.map_err(|it| PageError::Unavailable(it.to_string()))?;
+                    visit(residents, id, row, task).await
+                };
+                attend(residents, id, task, cancelled, visit).await;
             }
             None if may_come_due => _ = timeout(RETRY_PAUSE, has_gaps).await,
             None => has_gaps.await,
@@ -108,12 +134,35 @@ impl State {
             && !self.arriving.contains_key(&id)
     }
 
-    fn may_begin(&self, id: DatabaseId, task: usize) -> bool {
-        self.gaps.contains(&id)
-            && self.copies[&id].retry_at <= Instant::now()
-            && self.is_unasked(id) == UNASKED.contains(&task)
-            && self.awaited.contains(&id) == AWAITED.contains(&task)
-            && self.in_hand[RESIDENTS..].iter().flatten().all(|it| it.0 != id)
+    fn take_gap(&mut self, lane: Lane) -> Option<DatabaseId> {
+        if lane == Lane::Unasked && self.wakes.is_storm() {
+            return None;
+        }
+        let mut gaps = std::mem::take(&mut self.gaps);
+        let next = gaps.take(lane, |id| self.place_of(id));
+        self.gaps = gaps;
+        next
+    }
+
+    fn place_of(&self, id: DatabaseId) -> Place {
+        let (standing, copy) = (&self.ranking.databases[&id], &self.copies[&id]);
+        if self.in_hand[RESIDENTS..].iter().flatten().any(|it| it.0 == id) {
+            return Place::InHand;
+        }
+        if copy.retry_at > Instant::now() {
+            return Place::PausedUntil(copy.retry_at);
+        }
+        let lane = match self.awaited.contains(&id) {
+            true => Lane::Awaited,
+            false if self.is_unasked(id) => Lane::Unasked,
+            false => Lane::Residents,
+        };
+        let rank = Rank {
+            is_unwarmed: standing.warmed_at.is_none(),
+            has_core: copy.has_core,
+            lacking_bytes_a_wake: (copy.lacking_bytes as f64 / standing.wakes.max(1.0)) as u64,
+        };
+        Place::Due(lane, standing.tenant(id), rank)
     }
 
     fn take_in_hand(&mut self, id: DatabaseId, task: usize) -> CancellationToken {
@@ -122,10 +171,16 @@ impl State {
 }
 
 /// Makes a visit, unless it is cancelled meanwhile. If it fails, a copying task tries again.
-async fn attend(residents: &Residents, id: DatabaseId, task: usize, cancelled: CancellationToken) {
+async fn attend(
+    residents: &Residents,
+    id: DatabaseId,
+    task: usize,
+    cancelled: CancellationToken,
+    visit: impl Future<Output = Result<(), PageError>>,
+) {
     let must_yield = || {
         let state = residents.state.lock();
-        UNASKED.contains(&task) && (state.wakes.is_storm() || !state.is_unasked(id))
+        state.wakes.is_storm() || !state.is_unasked(id)
     };
     let yields = async {
         while !must_yield() {
@@ -135,12 +190,12 @@ async fn attend(residents: &Residents, id: DatabaseId, task: usize, cancelled: C
     let outcome = tokio::select! {
         biased;
         () = cancelled.cancelled() => Ok(()),
-        () = yields => Ok(()),
-        outcome = Box::pin(visit(residents, id, task)) => outcome,
+        () = yields, if UNASKED.contains(&task) => Ok(()),
+        outcome = Box::pin(visit) => outcome,
     };
     let state = &mut *residents.state.lock();
     state.in_hand[task] = None;
-    residents.has_gaps.notify_waiters();
+    residents.reconsider_gap(state, id);
     let Err(error) = outcome else { return };
     if state.room_of(id) == 0 {
         state.arriving.remove(&id);
@@ -157,9 +212,13 @@ async fn attend(residents: &Residents, id: DatabaseId, task: usize, cancelled: C
     }
 }
 
-async fn visit(residents: &Residents, id: DatabaseId, task: usize) -> Result<(), PageError> {
-    let row = residents.context.node.catalog.row(id).await;
-    let Some(row) = row.map_err(|error| PageError::Unavailable(error.to_string()))? else {
+async fn visit(
+    residents: &Residents,
+    id: DatabaseId,
+    row: Option<Row>,
+    task: usize,
+) -> Result<(), PageError> {
+    let Some(row) = row else {
         residents.forget(&residents.context.tier, id);
         return Ok(());
     };
@@ -259,13 +318,16 @@ pub(super) async fn reckon(residents: &Residents, row: &Row, holdings: &Holdings
             return Default::default();
         }
         tier.protect(id, ranges);
-        let copy = residents.note_gap(state, id);
+        state.news.outdate(id);
+        let copy = state.copies.entry(id).or_insert(Copying::new(room));
         (copy.bytes, copy.lacking_bytes, copy.has_core) =
             (holdings.bytes_within(room), lack.bytes(), has_core);
         (copy.head, copy.looked_at) = (row.head.clone(), Instant::now());
         if lack.bytes() == 0 {
             (copy.failure, copy.failures, copy.retry_at) = (None, 0, Instant::now());
             state.gaps.remove(&id);
+        } else {
+            residents.note_gap(state, id);
         }
         return (room, lack);
     }

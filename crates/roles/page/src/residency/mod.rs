@@ -2,14 +2,17 @@
 //! for their size, which are its *residents*.
 //!
 //! The catalog gives a database its homes, and a server also becomes the home of one that has none by serving its session.
-//! From the rows that it is then sent, it counts the database's wakes in its [`ranking`]. The [`copier`] fetches what each
-//! lacks of its room, at a [`pace`]. [`moves`] hands homes to other servers, [`warm`] admits a database on request, and
+//! From the rows that it is then sent, it counts the database's wakes in its [`ranking`]. The [`copier`] looks at the
+//! [`news`], and fills the [`gaps`] in each one's room, at a [`pace`].
+//! [`moves`] hands homes to other servers, [`warm`] admits a database on request, and
 //! [`aging`] does the opposite. All databases share those few tasks and one file, and losing any of it costs only time.
 
 pub mod aging;
 mod copier;
 mod foothold;
+mod gaps;
 pub mod moves;
+mod news;
 mod pace;
 mod ranking;
 pub mod warm;
@@ -32,6 +35,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::foothold::{Foothold, Shrinkage};
+use self::gaps::Gaps;
+use self::news::News;
 use self::pace::{Allowances, Wakes};
 use self::ranking::{FIRST_PAGE_LEVELS, Ranking, Standing};
 use crate::context::Context;
@@ -60,12 +65,11 @@ struct State {
     ranking: Ranking,
     /// How often the ranking has changed.
     changes: u64,
-    /// Those whose rows or heads need a look.
-    news: BTreeSet<DatabaseId>,
+    news: News,
     /// Of each that has room, and has had a look.
     copies: BTreeMap<DatabaseId, Copying>,
     /// Those of them that are to be copied.
-    gaps: BTreeSet<DatabaseId>,
+    gaps: Gaps,
     /// Those whose footholds a caller waits for.
     awaited: BTreeSet<DatabaseId>,
     /// The database that each of the copier's tasks has in hand, with the means to stop it.
@@ -120,6 +124,8 @@ struct Metrics {
     residents: Gauge,
     resident_bytes: Gauge,
     lacking_bytes: Gauge,
+    looks: Counter,
+    looks_waiting: Gauge,
     copied_bytes: Counter,
     copy_failures: Counter,
     homes_taken: Counter,
@@ -142,6 +148,8 @@ impl Residents {
             residents: registry.gauge("page_residents", "Databases that have more room on the disk"),
             resident_bytes: registry.gauge("page_resident_bytes", "Bytes for which residents have room"),
             lacking_bytes: registry.gauge("page_resident_lacking_bytes", "Those that are still to be copied"),
+            looks: registry.counter("page_looks", "Looks at what a foothold or a resident lacks"),
+            looks_waiting: registry.gauge("page_looks_waiting", "Databases that wait for such a look"),
             copied_bytes: registry
                 .counter("page_copied_bytes", "Bytes copied from the store for footholds and residents"),
             copy_failures: registry
@@ -170,7 +178,7 @@ impl Residents {
         let state = &mut *self.state.lock();
         if state.is_unasked(id) {
             state.cancel_visits(id);
-            state.news.remove(&id);
+            state.news.remove(id);
             state.release(&self.context.tier, id);
         }
     }
@@ -187,6 +195,20 @@ impl Residents {
         state.copies.entry(id).or_insert(Copying::new(room))
     }
 
+    /// If it has a gap, that may now be another task's.
+    fn reconsider_gap(&self, state: &mut State, id: DatabaseId) {
+        if state.gaps.contains(&id) {
+            self.note_gap(state, id);
+        }
+    }
+
+    /// Has it looked at. A storm puts that off if it has only a foothold, and no room to earn.
+    fn note_news(&self, state: &mut State, id: DatabaseId) {
+        let is_candidate = state.ranking.databases.get(&id).is_some_and(Standing::is_candidate);
+        state.news.insert(id, is_candidate || !state.is_unasked(id));
+        self.has_news.notify_one();
+    }
+
     /// Gives the room for one team's warmed databases.
     fn choose(&self, state: &mut State, tier: &Tier) -> u64 {
         // A tier that hasn't opened yet may still have the residents.
@@ -200,23 +222,23 @@ impl Residents {
             if state.room_of(id) == 0 && !state.arriving.contains_key(&id) {
                 state.release(tier, id);
             } else {
-                state.news.insert(id);
+                self.note_news(state, id);
             }
         }
         for id in choice.displaced {
             state.forget(tier, id);
         }
-        self.has_news.notify_one();
         choice.team_room
     }
 
-    fn sample(&self, State { ranking, copies, .. }: &State) {
+    fn sample(&self, State { ranking, copies, news, .. }: &State) {
         let (metrics, all) = (&self.metrics, || ranking.databases.iter());
         let residents = || all().filter(|(_, it)| it.is_resident());
         let total = |of_residents, bytes: fn(&Copying) -> u64| {
             let those = copies.iter().filter(|(id, _)| ranking.databases[id].is_resident() == of_residents);
             those.map(|(_, it)| bytes(it)).sum::<u64>() as i64
         };
+        metrics.looks_waiting.set(news.len() as i64);
         metrics.homes.set(all().filter(|(_, it)| !it.foothold.is_second).count() as i64);
         metrics
             .footholds
@@ -256,7 +278,7 @@ impl State {
         self.cancel_visits(id);
         if self.ranking.databases.remove(&id).is_some() {
             self.release(tier, id);
-            self.news.remove(&id);
+            self.news.remove(id);
             self.awaited.remove(&id);
             self.arriving.remove(&id);
             self.changes += 1;
@@ -302,6 +324,7 @@ pub fn note(residents: &Residents, row: &Row) {
         return;
     }
     let state = &mut *residents.state.lock();
+    state.news.outdate(row.id);
     let Some(foothold) = state.check(residents, row) else { return };
     if !(has_sessions || row.extras.has_foothold || state.ranking.databases.contains_key(&row.id)) {
         return;
@@ -320,9 +343,12 @@ pub fn note(residents: &Residents, row: &Row) {
         Some(copy) if standing.is_resident() => is_awake && copy.looked_at.elapsed() > LOOK_AT_AWAKE_EVERY,
         _ => standing.sizes.is_none(),
     };
-    if is_due || !foothold.is_second && row.extras.home.as_ref() != Some(&residents.context.node.info.name) {
-        state.news.insert(row.id);
+    // Its next wake goes by its home, so no storm puts off becoming that.
+    if !foothold.is_second && row.extras.home.as_ref() != Some(&residents.context.node.info.name) {
+        state.news.insert(row.id, true);
         residents.has_news.notify_one();
+    } else if is_due {
+        residents.note_news(state, row.id);
     }
     state.changes += 1;
 }
@@ -354,8 +380,7 @@ async fn keep_choosing(residents: &Residents) -> ! {
             (chosen_at, is_stale) = (state.changes, true);
         }
         for id in tier.take_impaired() {
-            state.news.insert(id);
-            residents.has_news.notify_one();
+            residents.note_news(state, id);
         }
         if std::mem::replace(&mut is_stale, !(state.gaps.is_empty() && state.news.is_empty())) {
             residents.sample(state);
@@ -408,9 +433,12 @@ async fn take_in(residents: &Residents, stored: Ranking) {
     }
     let state = &mut *residents.state.lock();
     residents.choose(state, tier);
-    let has_room =
-        ids.into_iter().filter(|id| state.ranking.databases.get(id).is_some_and(Standing::has_claim));
-    state.news.extend(has_room);
+    // No storm puts these off, since it could evict what the disk has of them until they have had their looks.
+    for id in ids {
+        if state.ranking.databases.get(&id).is_some_and(Standing::has_claim) {
+            state.news.insert(id, true);
+        }
+    }
     state.changes += 1;
     residents.has_news.notify_one();
 }

@@ -75,7 +75,9 @@ pub(super) async fn become_home(residents: &Residents, row: &Row) -> anyhow::Res
         applied.verdict.inspect_err(|_| residents.forget(&residents.context.tier, row.id))?;
         residents.metrics.homes_taken.inc_by(row.extras.home.is_some().into());
     }
-    residents.state.lock().arriving.remove(&row.id);
+    let state = &mut *residents.state.lock();
+    state.arriving.remove(&row.id);
+    state.news.outdate(row.id);
     Ok(())
 }
 
@@ -213,9 +215,8 @@ pub async fn consider(residents: Arc<Residents>, Offer { row, terms }: Offer) ->
         let state = &mut *residents.state.lock();
         state.ranking.databases.insert(id, standing);
         state.arriving.insert(id, home);
-        state.news.insert(id);
+        residents.note_news(state, id);
         residents.choose(state, tier);
-        residents.has_news.notify_one();
     }
     is_taken
 }

@@ -261,7 +261,7 @@ impl Ranking {
         let share = |percent| capacity / 100 * percent;
         let footholds = self.databases.values().map(|it| it.foothold);
         let shrinkage = self.shrinkage.fit(footholds.clone(), share(EARNED_PERCENT));
-        let has_shrunk = std::mem::replace(&mut self.shrinkage, shrinkage) != shrinkage;
+        let before = std::mem::replace(&mut self.shrinkage, shrinkage);
         let kept = footholds.map(|it| it.room(shrinkage)).sum::<u64>().min(share(EARNED_PERCENT));
         let mut earning: Vec<_> =
             self.databases.iter().flat_map(|(id, it)| it.bids(*id, shrinkage)).collect();
@@ -279,8 +279,9 @@ impl Ranking {
         grants.fill(share(RESIDENT_PERCENT) - kept - taken, &earning);
         for (id, standing) in &mut self.databases {
             let levels = grants.of(id);
-            if std::mem::replace(&mut standing.levels, levels) != levels || has_shrunk && standing.has_claim()
-            {
+            let foothold = standing.foothold;
+            let is_resized = before != shrinkage && foothold.room(before) != foothold.room(shrinkage);
+            if std::mem::replace(&mut standing.levels, levels) != levels || is_resized {
                 choice.changed.push(*id);
             }
         }

@@ -32,7 +32,7 @@ impl Shop<'_> {
     }
 
     /// Leaves a foothold that has the newest notes, and gives the homes.
-    async fn settle(&self) -> [NodeId; 2] {
+    pub(super) async fn settle(&self) -> [NodeId; 2] {
         self.grow().await;
         self.read_notes(NAME, NOTES - 100).await;
         self.api.suspend(NAME).await;
@@ -46,7 +46,7 @@ impl Shop<'_> {
         ["home", "second_home"].map(|field| self.node(&shown[field]))
     }
 
-    async fn each_server(&self, series: &str) -> Vec<u64> {
+    pub(super) async fn each_server(&self, series: &str) -> Vec<u64> {
         let mut values = Vec::new();
         for server in self.lab.role("page") {
             values.push(self.lab.metric(server, &format!("tidewell_page_{series}")).await.unwrap() as u64);
@@ -54,7 +54,7 @@ impl Shop<'_> {
         values
     }
 
-    async fn until_kept(&self, footholds: u64) {
+    pub(super) async fn until_kept(&self, footholds: u64) {
         let is_kept = async || {
             let [wanted, held] =
                 [self.each_server("foothold_bytes").await, self.each_server("disk_cache_bytes").await];
