@@ -125,6 +125,7 @@ impl Search<'_> {
         evict(bench, &visits).await?;
 
         bench.say("idle, then calm");
+        bench.until_quiet().await?;
         let idle = bench.idle_cpu(options.seconds / 3).await?;
         let (cpu, store, start) = (bench.cpu_s()?, bench.cluster.store.stats().await?, Instant::now());
         wake(bench, &visits, &moments, report.waits("calm wake"), usize::MAX).await?;

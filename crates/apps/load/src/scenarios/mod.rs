@@ -169,6 +169,35 @@ impl Bench {
         self.by_role(usage::cpu_s)
     }
 
+    /// Waits until local nodes have done the upkeep that set-up has left them, which is no part of any baseline.
+    async fn until_quiet(&self) -> Result<()> {
+        const LOOK_EVERY: Duration = Duration::from_secs(1);
+        const WAIT_MAX: Duration = Duration::from_secs(300);
+        const QUIET_CORES_A_NODE: f64 = 0.05;
+        let (nodes, began) = (self.cluster.nodes()?, Instant::now());
+        let nodes = Vec::from_iter(nodes.iter().filter(|node| node.role != "store"));
+        let cpu_s = || nodes.iter().map(|node| usage::cpu_s(node.pid));
+        while !nodes.is_empty() {
+            let before = Vec::from_iter(cpu_s());
+            tokio::time::sleep(LOOK_EVERY).await;
+            let most_s = cpu_s().zip(before).map(|(after, before)| after - before).fold(0.0, f64::max);
+            // Looks that recent wakes have put off would begin in the middle of the baseline.
+            let mut looks = 0.0;
+            for node in nodes.iter().filter(|node| node.role == "page") {
+                looks += node.metric("page_looks_waiting").await?;
+            }
+            if looks == 0.0 && most_s < QUIET_CORES_A_NODE * LOOK_EVERY.as_secs_f64() {
+                break;
+            }
+            if began.elapsed() > WAIT_MAX {
+                self.say("the nodes are still busy, so the CPU of a wake will seem too low");
+                break;
+            }
+        }
+        self.report.figure("before the baseline", "seconds until quiet", began.elapsed().as_secs_f64());
+        Ok(())
+    }
+
     /// Reports and gives the CPU seconds that the nodes use in a second with nothing to do.
     async fn idle_cpu(&self, length: Duration) -> Result<ByRole> {
         tokio::time::sleep(length / 3).await;

@@ -178,6 +178,8 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
     }
     let writers = Crowd::create(bench, shard.share(options.writers), 1000, Work::Update).await?;
     bench.meet().await?;
+    bench.until_quiet().await?;
+    bench.meet().await?;
 
     // What the writers cost alone is taken off the storm's CPU.
     let (calm, cpu) = (options.seconds.min(Duration::from_secs(3)), bench.cpu_s()?);
