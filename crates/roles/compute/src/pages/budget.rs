@@ -1,8 +1,8 @@
 //! How many bytes the page cache holds, for all databases together.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use tokio::sync::Notify;
 
@@ -19,6 +19,8 @@ pub struct Budget {
     shelved_bytes: AtomicUsize,
     unwritten_bytes: AtomicUsize,
     bytes_max: usize,
+    /// From when it is exceeded until a quarter of it is unused.
+    is_full: AtomicBool,
     pub(super) exceeded: Notify,
     pub(super) shelves_need_care: Notify,
 }
@@ -32,6 +34,7 @@ impl Budget {
             shelved_bytes: 0.into(),
             unwritten_bytes: 0.into(),
             bytes_max,
+            is_full: false.into(),
             exceeded: Notify::new(),
             shelves_need_care: Notify::new(),
         })
@@ -40,6 +43,7 @@ impl Budget {
     pub fn change(&self, added: usize, removed: usize) {
         if added > removed {
             if self.used_bytes.fetch_add(added - removed, Relaxed) > self.bytes_max {
+                self.is_full.store(true, Relaxed);
                 self.exceeded.notify_one();
             }
         } else if added < removed {
@@ -96,6 +100,14 @@ impl Budget {
     /// Another page would soon cost some page its place.
     pub fn is_tight(&self) -> bool {
         self.used_bytes() > self.bytes_max - self.bytes_max / 16
+    }
+
+    /// The room that the clock makes in a full cache isn't free, since whatever takes it has the clock drop as much again.
+    pub fn has_free_room(&self) -> bool {
+        if self.used_bytes() < self.bytes_max / 4 * 3 {
+            self.is_full.store(false, Relaxed);
+        }
+        !self.is_tight() && !self.is_full.load(Relaxed)
     }
 
     /// Changes one database's part of the reserve from `held` to `wanted`, or as near as it can, and gives the new part.

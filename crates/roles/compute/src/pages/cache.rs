@@ -241,6 +241,22 @@ mod tests {
     }
 
     #[test]
+    fn a_fill_takes_free_room_but_none_that_the_clock_has_made() {
+        let (mut resident, image) = (Resident::new(Budget::new(MIB)), Bytes::from(vec![0; 4096]));
+        let has_room = |resident: &Resident| resident.has_room_to_fill(MIB, false);
+        for page in 1..=260 {
+            resident.admit_unneeded(PageNo(page), Position(0), image.clone());
+            assert_eq!(has_room(&resident), !resident.budget().is_tight());
+        }
+        while resident.budget().is_tight() {
+            resident.sweep();
+        }
+        assert!(!has_room(&resident));
+        (0..4).for_each(|_| resident.sweep());
+        assert!(has_room(&resident));
+    }
+
+    #[test]
     fn the_reserve_is_bounded_for_each_database_and_for_all() {
         let (budget, now) = (Budget::new(MIB), Instant::now());
         let mut all = [400, 160, 160, 160].map(|pages| contended(&budget, pages));

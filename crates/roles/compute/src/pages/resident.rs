@@ -130,7 +130,7 @@ impl Resident {
     /// Whether more pages would find a place, if the database can count on `share_bytes` of memory.
     pub fn has_room_to_fill(&self, share_bytes: usize, trusts_disk: bool) -> bool {
         match self.shelf.as_ref().map(|shelf| shelf.lock()).filter(|shelf| shelf.bytes_max > 0) {
-            _ if !self.budget.is_tight() => true,
+            _ if self.budget.has_free_room() => true,
             Some(shelf) => trusts_disk && shelf.has_room(),
             None => self.bytes < share_bytes / 2,
         }
