@@ -279,6 +279,7 @@ impl<'a> Keeper<'a> {
             }
         };
 
+        let _awaited = station.database.verdict.awaited_checks.token();
         let checked = Box::pin(self.check_seals(&head)).await;
         if station.database.verdict.covered.lock().position < head.reference().position {
             // It then gets another upload, or a check by the next server that loads it.
@@ -508,9 +509,11 @@ impl<'a> Keeper<'a> {
         if !timeline.backlog().settled || row.head.is_none() {
             return Ok(());
         }
+        let awaited = station.database.verdict.awaited_checks.token();
         if !self.check_recorded_seals(self.until_another_chore_is_due()).await? {
             return Ok(());
         }
+        drop(awaited);
         let (retention, premises) = self.retention(&pins).await;
         match timeline.retimed(&retention).await? {
             Some(mut head) => {

@@ -119,6 +119,10 @@ pub async fn is_lost(server: Arc<Server>, request: IsLost) -> Result<bool, PageE
 pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
     let Some(database) = server.attached(id).filter(|it| it.upload_failure().is_none()) else { return false };
     let Some(Loaded { timeline, .. }) = database.progress.borrow().loaded.clone() else { return false };
+    // A slow store can be silent for longer than a checkpoint is given. The store's client ends a read that is stuck.
+    if !database.verdict.awaited_checks.is_empty() {
+        return true;
+    }
     let backlog = timeline.backlog();
     if backlog.checkpoint_waiting.is_none() {
         return backlog.settled && timeline.head().is_some_and(|head| wants_survey(&head));
@@ -126,7 +130,7 @@ pub async fn is_working(server: Arc<Server>, IsWorking(id): IsWorking) -> bool {
     let moved = || server.store.counters().progress();
     let before = moved();
     let moving = async {
-        while moved() == before {
+        while moved() == before && database.verdict.awaited_checks.is_empty() {
             sleep(STILL_TIME_MAX / 30).await;
         }
     };

@@ -10,6 +10,7 @@ use tidewell_layer_format::{Extent, ObjectId};
 use tidewell_layer_reader::{Head, Object, Reliance, Store};
 use tidewell_wire::page::{Doubt, PageError, Vouch};
 use tokio::sync::{Mutex, Notify, watch};
+use tokio_util::task::TaskTracker;
 
 /// Commits build on an object for so long after the store's word, even if their database sleeps meanwhile.
 pub const WORD_TIME: Duration = Vouch::WORD_TIME;
@@ -59,6 +60,8 @@ pub struct Verdict {
     pub covered: parking_lot::Mutex<Covered>,
     /// Held during a check of the commits after those.
     pub covering: Mutex<()>,
+    /// Has a token while a head waits for a check of seals.
+    pub awaited_checks: TaskTracker,
 }
 
 /// The commits whose blocks the store has shown since they were made.
@@ -113,8 +116,9 @@ impl Vouching {
         let before = earlier.iter().flat_map(Stay::objects).filter(|(_, since)| since.elapsed() < WORD_TIME);
         let stay = Stay { reliance: Arc::default(), before: Arc::new(before.collect()) };
         self.earlier.insert(id, stay.clone());
-        let (lost, unread, has_looked, look_is_wanted, covered, covering) = Default::default();
-        Verdict { stay, lost, unread, has_looked, look_is_wanted, covered, covering }
+        let (lost, unread, has_looked, look_is_wanted, covered, covering, awaited_checks) =
+            Default::default();
+        Verdict { stay, lost, unread, has_looked, look_is_wanted, covered, covering, awaited_checks }
     }
 }
 

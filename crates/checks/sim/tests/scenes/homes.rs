@@ -1,6 +1,7 @@
 //! Residents and their homes, through restarts, drains and deaths.
 
 mod busy_link;
+mod check_costs;
 mod erased_rows;
 mod footholds;
 mod garbled_packs;
