@@ -11,6 +11,7 @@
 //! It refuses nothing. Gateways ask what room the queue has, and hold back the wakes that wouldn't fit.
 
 mod fair_queue;
+mod gauge;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -26,6 +27,7 @@ use tidewell_store_client as client;
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
+use self::gauge::Gauge;
 pub use self::window::Request;
 use self::window::{Lane, Window};
 use crate::Share;
@@ -45,6 +47,10 @@ const LINE_TIME: Duration = Duration::from_millis(50);
 const BACKLOG_READS_MIN: u64 = 32;
 /// A team with more reads than this waiting has asked for over a window of groups beyond those in flight.
 const FLOOD_READS: u64 = 256;
+/// About what a cold session reads, in whole groups or as a warm-up.
+const SESSION_BYTES: u64 = 128 << 20;
+/// The two more rounds of the store that it takes to read a group's leaves singly.
+const DETOUR_TIME: Duration = Duration::from_millis(350);
 
 impl Flow for TeamId {}
 
@@ -77,6 +83,7 @@ type Queue = FairQueue<TeamId, FairQueue<ReadClass, FairQueue<DatabaseId, VecDeq
 
 struct State {
     window: Window,
+    gauge: Gauge,
     line: Box<dyn Fn() -> Option<client::Line> + Send>,
     /// The part of the process's memory that the bytes in flight will take.
     memory: Share,
@@ -113,6 +120,7 @@ impl Scheduler {
         Arc::new(Self(
             Mutex::new(State {
                 window: Window::new(budget.transfer_bytes_max()),
+                gauge: Gauge::default(),
                 line: Box::new(line),
                 memory: budget.share(),
                 queues: Default::default(),
@@ -168,15 +176,18 @@ impl Scheduler {
             && self.0.lock().waiting_by_tenant.get(&tenant).is_some_and(|&reads| reads > FLOOD_READS)
     }
 
-    /// Whether a large read of this class would wait long for the link, and small ones wouldn't.
+    /// Whether bytes are dearer than rounds.
+    pub fn is_narrow(&self) -> bool {
+        self.0.lock().is_narrow()
+    }
+
+    /// Whether a large read of this class would wait long for a narrow link, and small ones wouldn't.
     pub fn is_crowded(&self, class: ReadClass) -> bool {
         let state = self.0.lock();
-        // The link carries the calm part in about a round. Databases take turns, so one's backlog alone holds up no other.
-        let round = state.window.calm_bytes();
-        let backlog = || state.prefetches.values().map(|&bytes| bytes.min(round / 3)).sum::<u64>();
         match class {
-            _ if state.window.is_throttled() => false,
-            ReadClass::Prefetch => backlog() > round / 2,
+            _ if state.window.is_throttled() || !state.is_narrow() => false,
+            // The link carries the calm part in about a round.
+            ReadClass::Prefetch => state.backlog_bytes() > state.window.calm_bytes() / 2,
             ReadClass::Speculative => state.window.spare_bytes() == 0,
             ReadClass::LockHolder | ReadClass::Demand | ReadClass::Background => false,
         }
@@ -212,6 +223,19 @@ impl Scheduler {
 }
 
 impl State {
+    /// The prefetches that a new one would wait for. Databases take turns, so one's backlog alone holds up no other.
+    fn backlog_bytes(&self) -> u64 {
+        let turn_bytes = self.window.calm_bytes() / 3;
+        self.prefetches.values().map(|&bytes| bytes.min(turn_bytes)).sum()
+    }
+
+    /// Whether the link has been measured, and would take longer over the backlog and a session's groups than a detour does.
+    fn is_narrow(&self) -> bool {
+        self.gauge.bytes_per_s(Instant::now()).is_some_and(|bytes_per_s| {
+            (SESSION_BYTES + self.backlog_bytes()) as f64 > bytes_per_s * DETOUR_TIME.as_secs_f64()
+        })
+    }
+
     /// A store that limits requests makes no read small.
     fn lane_of(&self, request: Request) -> Lane {
         Lane::of(Request {
@@ -361,7 +385,10 @@ impl Ticket {
 
     /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.
     pub fn finish(self, body_time: Duration, lateness: Duration) {
-        self.scheduler.0.lock().window.note(self.bytes, body_time, lateness);
+        let (state, bytes) = (&mut *self.scheduler.0.lock(), self.request.bytes);
+        state.window.note(self.bytes, body_time, lateness);
+        let now = Instant::now();
+        state.gauge.note(bytes, now - body_time..now, window::has_queued(bytes, body_time, lateness));
     }
 }
 

@@ -134,11 +134,61 @@ fn no_backlog_of_prefetches_or_guesses_delays_an_awaited_read_or_a_leaf_or_their
     assert!(ahead(QUIET, ReadClass::Demand).has_slack(), "though its own database's prefetches are queued");
 }
 
+/// Shows the gauge a second in which bodies end evenly, and share a link of this rate.
+fn carry(scheduler: &Scheduler, mb_per_s: u32, body_ms: u64, lateness_ms: u64) {
+    let ([body_time, lateness], now) = ([body_ms, lateness_ms].map(Duration::from_millis), Instant::now());
+    for end in (0..mb_per_s).map(|number| now + Duration::from_secs(1) * number / mb_per_s) {
+        let is_late = window::has_queued(1_000_000, body_time, lateness);
+        scheduler.0.lock().gauge.note(1_000_000, end - body_time..end, is_late);
+    }
+}
+
 #[test]
-fn the_link_is_crowded_for_prefetches_only_by_the_backlogs_of_several_databases() {
+fn a_link_is_narrow_only_if_it_has_been_full_at_a_low_rate() {
+    let is_narrow_after = |(mb_per_s, body_ms, lateness_ms)| {
+        let scheduler = scheduler(WINDOW_BYTES);
+        carry(&scheduler, mb_per_s, body_ms, lateness_ms);
+        scheduler.is_narrow()
+    };
+    let (new, quiet, short_of_cores, wide) = ((0, 0, 0), (50, 12, 0), (200, 100, 30), (1000, 100, 0));
+    assert_eq!([new, quiet, short_of_cores, wide].map(is_narrow_after), [false; 4]);
+    assert_eq!([(200, 100, 0), (8, 900, 5)].map(is_narrow_after), [true; 2]);
+}
+
+#[test]
+fn a_measure_leaves_out_pauses_and_yields_to_proof_of_more_and_lapses() {
+    let (mut gauge, start) = (Gauge::default(), Instant::now());
+    let at = |ms| start + Duration::from_millis(ms);
+    let mut mb_per_s_after = |bodies: &[(u64, u64, u64)], is_late| {
+        bodies.iter().for_each(|&(mb, from, to)| gauge.note(mb * 1_000_000, at(from)..at(to), is_late));
+        gauge.bytes_per_s(at(bodies.last()?.2)).map(|it| (it / 1e6).round())
+    };
+    assert_eq!(mb_per_s_after(&[(5, 20, 70), (20, 0, 125), (25, 5000, 5125)], true), Some(200.0));
+    assert_eq!(mb_per_s_after(&[(10, 6000, 6250)], false), Some(200.0));
+    assert_eq!(mb_per_s_after(&[(250, 7000, 7250)], false), Some(1000.0));
+    assert_eq!(mb_per_s_after(&[(1, 8000, 9000)], true), Some(750.0), "one stall doesn't make it narrow");
+    assert_eq!(mb_per_s_after(&[(1, 70_000, 70_010)], false), None);
+}
+
+#[test]
+fn a_wide_link_is_crowded_only_behind_a_backlog_that_outlasts_two_rounds() {
+    let scheduler = scheduler(256 << 20);
+    let join = |class, database| scheduler.join(request(QUIET, class, database, 16 << 20));
+    let crowded = || [ReadClass::Prefetch, ReadClass::Speculative].map(|class| scheduler.is_crowded(class));
+    let _some = Vec::from_iter((0..10).map(|database| join(ReadClass::Prefetch, database)));
+    assert_eq!((scheduler.spare_bytes(), crowded()), (0, [false; 2]), "nothing has been measured");
+    carry(&scheduler, 1000, 100, 0);
+    assert_eq!(crowded(), [false; 2]);
+    let _more = Vec::from_iter((10..20).map(|database| join(ReadClass::Prefetch, database)));
+    assert_eq!(crowded(), [true; 2]);
+}
+
+#[test]
+fn a_narrow_link_is_crowded_for_prefetches_only_by_the_backlogs_of_several_databases() {
     let classes = [ReadClass::Demand, ReadClass::Prefetch, ReadClass::Speculative, ReadClass::Background];
-    assert_eq!(classes.map(|class| scheduler(WINDOW_BYTES).is_crowded(class)), [false; 4]);
-    let (scheduler, _filler, _gate) = full_ahead();
+    let (idle, (scheduler, _filler, _gate)) = (scheduler(WINDOW_BYTES), full_ahead());
+    [&idle, &scheduler].into_iter().for_each(|it| carry(it, 20, 200, 0));
+    assert_eq!(classes.map(|class| idle.is_crowded(class)), [false; 4]);
     let join = |database, bytes| scheduler.join(request(QUIET, ReadClass::Prefetch, database, bytes));
     let crowded = || classes.map(|class| scheduler.is_crowded(class));
     let _scan = [join(1, 100 * WINDOW_BYTES), join(2, WINDOW_BYTES / 8)];

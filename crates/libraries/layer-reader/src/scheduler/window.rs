@@ -75,6 +75,12 @@ impl Lane {
     }
 }
 
+/// Whether a body has queued on the wire, and not just waited for a core.
+pub(super) fn has_queued(bytes: u64, body_time: Duration, lateness: Duration) -> bool {
+    let own_time = Duration::from_secs_f64(bytes as f64 / CALM_BODY_BYTES_PER_S);
+    body_time > own_time + CALM_DELAY_TARGET + lateness * LATENESS_WEIGHT
+}
+
 pub(super) struct Window {
     link_bytes: u64,
     link_bytes_max: u64,

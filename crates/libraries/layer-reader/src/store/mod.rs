@@ -351,6 +351,12 @@ impl Store {
         if self.client().is_strained() { 0 } else { self.shared.scheduler.spare_bytes() }
     }
 
+    /// Whether the link to the store has been measured, and is so narrow that bytes are worth saving at the price of rounds.
+    /// That is under about 380 MB/s, or more behind a backlog. A link that hasn't been full in the last minute is not.
+    pub fn is_narrow(&self) -> bool {
+        self.shared.scheduler.is_narrow()
+    }
+
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
     pub fn room_for_wakes(&self, tenants: impl Iterator<Item = TeamId>) -> (u64, Vec<u64>) {
         // Only snapshots that slow reads still hold take the cache past its size, and each wake would add one.
