@@ -11,10 +11,30 @@ use tidewell_core::{DatabaseId, NodeName};
 
 use crate::catalog::{Placement, Switch};
 use crate::compute::{ComputeError, Target};
-use crate::row::Row;
+use crate::row::{Row, Usage};
 
 /// A database this small fills a new cache in a moment.
 pub const SMALL_DATABASE_BYTES: u64 = 64 << 20;
+
+/// A database with this load is *heavy*. It matters where each of those is, and only how many there are of the rest.
+pub const HEAVY_LOAD: f64 = 100.0;
+
+/// Each of these counts as one request.
+const SQL_US: f64 = 200.0;
+const WRITTEN_BYTES: f64 = 16_384.0;
+/// For a log node, which confirms reads.
+const CONFIRMATIONS: f64 = 4.0;
+
+/// What a database's usage has cost its compute, its page server and each of its log nodes, in small requests.
+pub fn work_of(usage: &Usage) -> [f64; 3] {
+    let (requests, commits) = (usage.requests as f64, usage.commits as f64);
+    let writing = usage.bytes_written as f64 / WRITTEN_BYTES;
+    [
+        (requests + commits) / 2.0 + usage.cpu_us as f64 / SQL_US + writing,
+        commits + writing,
+        commits + writing + (requests - commits).max(0.0) / CONFIRMATIONS,
+    ]
+}
 
 /// To each compute, once in each `round`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +42,17 @@ pub struct Weigh {
     pub round: Duration,
     /// The nodes for which the leader wants candidates.
     pub strained: Vec<NodeName>,
+}
+
+/// The same, from the cluster's version 10 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WeighApart(pub Weigh);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Weighing {
+    pub burdens: Burdens,
+    /// The part of each burden that heavy databases make up.
+    pub heavy: BTreeMap<NodeName, Total>,
 }
 
 /// What one compute's databases put on each node, the compute included.
@@ -67,7 +98,7 @@ pub struct Candidate {
     pub beside: Vec<NodeName>,
     /// Only where it would leave a page server.
     pub home: Option<NodeName>,
-    /// It is large, and its compute keeps fetching pages.
+    /// It is large, and its compute keeps fetching pages. Where it would leave that compute, only a fill counts.
     pub reads_from_disk: bool,
 }
 
@@ -112,6 +143,7 @@ crate::calls! {
     0x04d4: Bequeath => Result<(), ComputeError>, from [Catalog];
     0x04d5: AskHeir => Result<(), ComputeError>, from [Compute];
     0x04d6: Inherit => Result<Row, ComputeError>, from [Compute];
+    0x04d8: WeighApart => Option<Weighing>, from [Catalog];
 }
 
 /// Has a drained compute suspend a database, in a way that fails no request. It is refused while a long one is in progress.

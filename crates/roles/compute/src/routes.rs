@@ -7,7 +7,7 @@ use tidewell_net::{Link, Router};
 use tidewell_sqlite::crash::blamed;
 use tidewell_wire::Call;
 use tidewell_wire::activity::{KeepSlowRequest, ReadRunning, ReadSlowRequests, ReadStatements};
-use tidewell_wire::balance::{AskHeir, Bequeath, HandOn};
+use tidewell_wire::balance::{AskHeir, Bequeath, HandOn, Weigh, WeighApart};
 use tidewell_wire::catalog::RowsChanged;
 use tidewell_wire::compute::{
     Abandon, Halt, Inspect, ListAwaited, PingWakes, ReadOldestSnapshot, Recover, SqlOnce, Survey, Suspend,
@@ -79,7 +79,8 @@ pub fn routes(desk: &Arc<Desk>) -> Router {
         .call(on(host, |host, AskHeir(placement)| async move { host.could_inherit(&placement).await }))
         .call(on(host, |host, call| host.inherit(call)))
         .call(on(host, |host, call| async move { departure::move_log(&host, call) }))
-        .call(on(host, |host, call| async { tokio::spawn(weighing::weigh(host, call)).await.ok() }))
+        .call(on(host, |host, WeighApart(call)| weighing::weigh(host, call)))
+        .call(on(host, |host, call: Weigh| async { Some(weighing::weigh(host, call).await?.burdens) }))
         .call(on(host, |host, Halt(target)| async move {
             host.awake(target.database).for_each(|database| database.engine.expect_halt());
             host.suspend(target).await

@@ -155,6 +155,33 @@ fn a_primary_with_a_large_cache_stays_on_a_compute_that_has_cores_to_spare() {
 }
 
 #[test]
+fn a_writer_that_is_behind_moves() {
+    play(async |scene| {
+        let api = &api(&scene.lab, 0);
+        let names = &crowd(api, 6).await;
+        // Each holds the lock for a tenth of a second, so that a request waits in line for two.
+        let write = async |name: &String| {
+            let mut stream = api.database(name).stream();
+            loop {
+                stream.rows("BEGIN IMMEDIATE").await;
+                stream.rows("UPDATE t SET n = n + 1").await;
+                sleep_ms(100).await;
+                stream.rows("COMMIT").await;
+            }
+        };
+        let watch = async {
+            set_drains(api, "DELETE").await;
+            sleep_ms(TWO_MINUTES_MS).await;
+            assert!(shares(api, names).await["compute-1"] < names.len());
+        };
+        tokio::select! {
+            _ = join_all(names.iter().flat_map(|name| [name; 20]).map(write)) => {}
+            () = watch => {}
+        }
+    });
+}
+
+#[test]
 fn databases_stay_with_their_caches_while_the_store_is_down() {
     play(async |scene| {
         let api = &api(&scene.lab, 0);

@@ -8,6 +8,9 @@
 //! - a database rests after a move, and twice as long after each further one;
 //! - a node gets work only once it has been steady for some rounds, and twice as many after each lapse.
 //!
+//! Light databases leave a node only if it has more than its share of light load too. Hundreds would have to go to make up for
+//! one heavy database, and others would wake in their place.
+//!
 //! A compute that is *full*, as when it refuses requests, can't wait for all that. It is relieved at once and in one step,
 //! by nodes that have been steady for half as long.
 
@@ -16,7 +19,7 @@ mod workers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewell_core::{DatabaseId, NodeName};
-use tidewell_wire::balance::{Burdens, Candidate, Total};
+use tidewell_wire::balance::{Candidate, HEAVY_LOAD, Total, Weighing};
 use tidewell_wire::fleet::Role;
 
 pub use self::workers::Workers;
@@ -79,7 +82,8 @@ pub struct Balancer {
     light_load: f64,
     round: u64,
     /// Each compute's latest. Its candidates last for one round.
-    reports: BTreeMap<NodeName, Burdens>,
+    reports: BTreeMap<NodeName, Weighing>,
+    loads: BTreeMap<NodeName, f64>,
     /// For how many rounds each has been so.
     strained: BTreeMap<NodeName, u32>,
     /// The last round in which a database left each, if that was lately.
@@ -95,9 +99,21 @@ struct Plan<'a> {
     workers: &'a Workers,
     loads: BTreeMap<&'a NodeName, f64>,
     mean: f64,
+    /// How many heavy databases each has, and the mean of that.
+    heavy: BTreeMap<&'a NodeName, f64>,
+    heavy_mean: f64,
     /// The nodes that have room, with their waits since they last changed.
     receivers: BTreeMap<&'a NodeName, Wait>,
     round: u64,
+}
+
+/// Of one node.
+struct Strain {
+    total: Total,
+    /// How much light load may leave.
+    light_excess: f64,
+    /// Each comes with its compute.
+    candidates: Vec<(NodeName, Candidate)>,
 }
 
 impl Balancer {
@@ -111,8 +127,13 @@ impl Balancer {
         due.map(|(name, _)| name.clone()).collect()
     }
 
+    /// Each node's, once the last round's moves are made.
+    pub fn loads(&self) -> &BTreeMap<NodeName, f64> {
+        &self.loads
+    }
+
     /// A compute that is missing from `reports` is taken to be as it last was, and gets nothing.
-    pub fn round(&mut self, workers: &Workers, reports: BTreeMap<NodeName, Burdens>) -> Vec<Move> {
+    pub fn round(&mut self, workers: &Workers, reports: BTreeMap<NodeName, Weighing>) -> Vec<Move> {
         self.round += 1;
         self.rests.retain(|_, rest| !rest.is_forgotten(self.round));
         self.relieved.retain(|_, round| self.round <= *round + RELIEF_SETTLES_ROUNDS);
@@ -120,9 +141,10 @@ impl Balancer {
         receivers.retain(|name, _| workers.role(name) != Some(Role::Compute) || reports.contains_key(name));
         self.reports.extend(reports);
         self.reports.retain(|compute, _| workers.role(compute).is_some());
-        let mut totals = BTreeMap::<NodeName, Total>::new();
+        let [mut totals, mut heavy_totals] = [(); 2].map(|()| BTreeMap::<NodeName, Total>::new());
         let mut candidates = BTreeMap::<NodeName, Vec<_>>::new();
-        for (compute, burdens) in &mut self.reports {
+        for (compute, Weighing { burdens, heavy }) in &mut self.reports {
+            heavy.iter().for_each(|(node, total)| *heavy_totals.entry(node.clone()).or_default() += *total);
             for (node, burden) in burdens {
                 *totals.entry(node.clone()).or_default() += burden.total;
                 let offered = burden.candidates.drain(..).map(|candidate| (compute.clone(), candidate));
@@ -131,14 +153,20 @@ impl Balancer {
         }
 
         let total = |name: &NodeName| totals.get(name).copied().unwrap_or_default();
+        let heavy_total = |name: &NodeName| heavy_totals.get(name).copied().unwrap_or_default();
+        let light = |name: &NodeName| total(name).load - heavy_total(name).load;
         let moves_max = MOVES_MAX.div_ceil(self.strained().len().max(1));
         let (before, mut moves) = (std::mem::take(&mut self.strained), Vec::new());
+        self.loads.clear();
         for role in [Role::Compute, Role::Page, Role::Log] {
             let names = workers.of(role);
             let loads: BTreeMap<_, _> = names.iter().map(|name| (name, total(name).load)).collect();
-            let mean = loads.values().sum::<f64>() / names.len() as f64;
-            let mut plan =
-                Plan { role, workers, loads, mean, receivers: receivers.clone(), round: self.round };
+            let heavy: BTreeMap<_, _> =
+                names.iter().map(|it| (it, heavy_total(it).databases as f64)).collect();
+            let sums: [f64; 3] = [loads.values().sum(), heavy.values().sum(), names.iter().map(light).sum()];
+            let [mean, heavy_mean, light_mean] = sums.map(|sum| sum / names.len() as f64);
+            let (receivers, round) = (receivers.clone(), self.round);
+            let mut plan = Plan { role, workers, loads, mean, heavy, heavy_mean, receivers, round };
             for name in names {
                 let (total, is_full) = (total(name), workers.is_full_compute(name));
                 let rounds =
@@ -148,9 +176,13 @@ impl Balancer {
                 if total.load > limit * mean && total.load - total.heaviest > self.light_load {
                     self.strained.insert(name.clone(), rounds.min(STRAINED_ROUNDS_MIN));
                     let offered = candidates.remove(name).filter(|_| rounds >= STRAINED_ROUNDS_MIN);
-                    self.relieve(&mut plan, name, total, offered.unwrap_or_default(), moves_max, &mut moves);
+                    let light_excess =
+                        if light(name) > limit * light_mean { light(name) - AIM * light_mean } else { 0.0 };
+                    let strain = Strain { total, light_excess, candidates: offered.unwrap_or_default() };
+                    self.relieve(&mut plan, name, strain, moves_max, &mut moves);
                 }
             }
+            self.loads.extend(plan.loads.into_iter().map(|(name, load)| (name.clone(), load)));
         }
         moves
     }
@@ -168,13 +200,11 @@ impl Balancer {
         with_room
     }
 
-    /// Each candidate comes with its compute.
     fn relieve(
         &mut self,
         plan: &mut Plan,
         from: &NodeName,
-        total: Total,
-        mut candidates: Vec<(NodeName, Candidate)>,
+        Strain { total, mut light_excess, mut candidates }: Strain,
         moves_max: usize,
         moves: &mut Vec<Move>,
     ) {
@@ -192,7 +222,9 @@ impl Balancer {
             if plan.loads[from] <= floor || moves.len() == moves_max {
                 break;
             }
-            if let Some(to) = plan.shift(from, &compute, &candidate) {
+            let is_light = candidate.load < HEAVY_LOAD;
+            if let Some(to) = plan.shift(from, &compute, &candidate, !is_light || light_excess > 0.0) {
+                light_excess -= if is_light { candidate.load } else { 0.0 };
                 self.rests.entry((candidate.database, role)).or_default().begin(self.round, REST_ROUNDS);
                 self.relieved.insert(from.clone(), self.round);
                 moves.push(Move { database: candidate.database, role, from: from.clone(), to });
@@ -202,21 +234,34 @@ impl Balancer {
 }
 
 impl Plan<'_> {
-    /// Finds a node for a database's load, and counts it there.
-    fn shift(&mut self, from: &NodeName, compute: &NodeName, candidate: &Candidate) -> Option<NodeName> {
+    /// Finds a node for a database's load, and counts it there. One that isn't `in_excess` may only go home.
+    fn shift(
+        &mut self,
+        from: &NodeName,
+        compute: &NodeName,
+        candidate: &Candidate,
+        in_excess: bool,
+    ) -> Option<NodeName> {
         let Candidate { load, ref beside, ref home, reads_from_disk, .. } = *candidate;
         let is_urgent = self.workers.is_full_compute(from);
         let is_dire = self.loads[from] > LEAVES_ITS_PAGES_ABOVE * self.mean;
         let is_steady = |wait: &Wait| self.round >= if is_urgent { wait.halfway } else { wait.until };
+        // While writers start from cold, loads say more of how quickly each is served than of what it will cost.
+        let goes_by_count = reads_from_disk && self.role == Role::Compute && !is_dire;
+        let evens_counts = |to: &NodeName| {
+            let (here, there) = (self.heavy[from], self.heavy.get(to).copied().unwrap_or_default());
+            here > STRAINED_ABOVE * self.heavy_mean && there < self.heavy_mean && there + 1.0 < here
+        };
         let suits = |to: &&NodeName| {
             self.receivers.get(to).is_some_and(is_steady)
+                && (!goes_by_count || evens_counts(to))
                 && self.loads.get(to).is_some_and(|&there| {
                     there < self.mean && load <= GAP_SHARE_MAX * (self.loads[from] - there)
                 })
                 && self.workers.may_replace(from, to, beside)
                 && (is_urgent || is_dire || self.workers.keeps_caches_apart(from, to, beside))
         };
-        let may_roam = !reads_from_disk || is_dire;
+        let may_roam = in_excess && (!reads_from_disk || is_dire || goes_by_count);
         let emptiest_neighbour = || {
             self.workers
                 .neighbourhoods(self.role, compute)
@@ -225,6 +270,10 @@ impl Plan<'_> {
         let to = home.as_ref().filter(suits).or_else(|| may_roam.then(emptiest_neighbour)?)?.clone();
         *self.loads.get_mut(from)? -= load;
         *self.loads.get_mut(&to)? += load;
+        if load >= HEAVY_LOAD {
+            *self.heavy.get_mut(from)? -= 1.0;
+            *self.heavy.get_mut(&to)? += 1.0;
+        }
         Some(to)
     }
 }

@@ -12,15 +12,21 @@
 //!
 //! The second and third prefer a node outside the zone of the database's other cache, so that no zone's loss takes both.
 //!
+//! Counts say nothing of a heavy database, so a node must also have *room* for its [`Outlook`]. A heavy one keeps its home or
+//! its last node only while that has little more load than the mean, and otherwise takes the least loaded of a wide window.
+//! Large ones that wake together, with no node to return to, are dealt out evenly in case they are heavy.
+//!
 //! In a large fleet the window doubles only twice if one of its nodes is merely unfit, so a placement's cost has a bound.
 //!
 //! The third stops filling a node some way short of unfit, which leaves room for the databases that it has cached.
 
-use tidewell_core::NodeName;
+use tidewell_core::{Incarnation, NodeName};
+use tidewell_wire::balance::HEAVY_LOAD;
 use tidewell_wire::fleet::Role;
 use tidewell_wire::links::Measure;
 use tidewell_wire::ring::Stretch;
 
+use super::outlook::{Arrivals, Outlook};
 use super::{ByName, Liveness, Peer};
 
 /// Slow is this many times the quickest node's lag, and a margin more.
@@ -43,6 +49,10 @@ const FEW: usize = 4;
 /// With so many, a database that needs to be near no node is given the best of a few, since a lost zone leaves thousands such.
 const MANY: usize = 32;
 const WIDTHS_AMONG_MANY: usize = 3;
+/// Heavy databases are few, so they add few peers however far they go.
+const HEAVY_WINDOW: usize = 16;
+/// How far above the mean a node's load may be, or its count of large arrivals, for it to have room for more of the kind.
+const ROOM_ABOVE_MEAN: f64 = 1.05;
 
 struct Limits {
     window_min: usize,
@@ -65,12 +75,19 @@ pub struct Load {
     pub recent: f64,
     /// A running mean of how long it takes to answer the leader.
     pub lag_s: f64,
+    /// As the balancer last measured it.
+    pub measured: f64,
+    /// These fade as measurements take them in.
+    pub arrivals: Arrivals,
+    /// Whose those two are.
+    pub process: Option<Incarnation>,
 }
 
 type Loads = ByName<Load>;
 
 pub struct Wish<'a> {
     pub role: Role,
+    pub outlook: Outlook,
     pub home: Option<&'a NodeName>,
     pub second_home: Option<&'a NodeName>,
     /// The node that had it last, and may have it cached.
@@ -89,6 +106,7 @@ impl Wish<'_> {
     pub fn any(role: Role) -> Self {
         Self {
             role,
+            outlook: Outlook::Small,
             home: None,
             second_home: None,
             last: None,
@@ -132,13 +150,18 @@ struct Candidate<'a> {
     recent: f64,
     heat: f64,
     lag_s: f64,
+    /// Its measured load, and that which is expected on top.
+    burden: f64,
+    large: f64,
 }
 
 impl<'a> Candidate<'a> {
     fn new(fleet: &Liveness, peer: &'a Peer, loads: &Loads) -> Self {
         let load = loads.get(&peer.state.info.name).copied().unwrap_or_default();
         let (held, heat) = ((load.held + load.in_flight) as f64, load.recent + peer.vitals.waking as f64);
-        Self { peer, in_doubt: fleet.doubts(peer), held, recent: load.recent, heat, lag_s: load.lag_s }
+        let Load { recent, lag_s, measured, arrivals, .. } = load;
+        let (burden, large) = (measured + arrivals.load, arrivals.large);
+        Self { peer, in_doubt: fleet.doubts(peer), held, recent, heat, lag_s, burden, large }
     }
 
     fn name(&self) -> &'a NodeName {
@@ -163,8 +186,9 @@ impl<'a> Candidate<'a> {
         wish.apart_from.is_none() || self.peer.state.info.zone.as_deref() != wish.apart_from
     }
 
-    fn emptiness(&self) -> (u64, u64) {
-        (self.held as u64, self.heat as u64)
+    fn emptiness(&self, wish: &Wish) -> (u64, u64, u64) {
+        let burden = if let Outlook::Heavy(_) = wish.outlook { self.burden } else { 0.0 };
+        (burden as u64, self.held as u64, self.heat as u64)
     }
 }
 
@@ -174,6 +198,9 @@ pub struct Survey {
     held: f64,
     recent: f64,
     heat: f64,
+    /// With the arrivals before the survey.
+    burden: f64,
+    arrivals: Arrivals,
     /// The quickest's lag, or among many the median's. Of hundreds, some have never been called while the leader was busy.
     quick_s: f64,
     slowest_s: f64,
@@ -191,12 +218,15 @@ impl Survey {
             held: all.iter().map(|one| one.held).sum(),
             recent: all.iter().map(|one| one.recent).sum(),
             heat: all.iter().map(|one| one.heat).sum(),
+            burden: all.iter().map(|one| one.burden).sum(),
+            arrivals: Arrivals { load: 0.0, large: all.iter().map(|one| one.large).sum() },
             quick_s: *lags.get(if lags.len() < MANY { 0 } else { lags.len() / 2 }).unwrap_or(&f64::INFINITY),
             slowest_s: *lags.last().unwrap_or(&0.0),
         }
     }
 
-    pub fn add_placement(&mut self) {
+    pub fn add_placement(&mut self, outlook: Outlook) {
+        self.arrivals.add(outlook);
         self.held += 1.0;
         self.recent += 1.0;
         self.heat += 1.0;
@@ -204,6 +234,19 @@ impl Survey {
 
     fn is_slow(&self, lag_s: f64, margin_s: f64) -> bool {
         lag_s > SLOW_FACTOR * self.quick_s + margin_s
+    }
+
+    /// `slack` is in times the database's own load.
+    fn has_room(&self, one: &Candidate, outlook: Outlook, slack: f64) -> bool {
+        let mean = (self.burden + self.arrivals.load) / self.count;
+        match outlook {
+            Outlook::Small => true,
+            Outlook::Large => {
+                one.large <= ROOM_ABOVE_MEAN * self.arrivals.large / self.count + slack
+                    && one.burden <= ABOVE_MEAN_MAX * mean + HEAVY_LOAD
+            }
+            Outlook::Heavy(load) => one.burden <= ROOM_ABOVE_MEAN * mean + slack * load,
+        }
     }
 
     /// The most that a fit node has, given the fleet's total.
@@ -249,11 +292,24 @@ pub fn choose(
         (sound && loads.iter().all(|(load, max)| *load <= factor * max)).then_some(one)
     };
 
+    let is_heavy = matches!(wish.outlook, Outlook::Heavy(_));
+    let return_to = |name: &NodeName, slow_margin_s, factor| {
+        fit(name, slow_margin_s, factor).filter(|one| !is_heavy || survey.has_room(one, wish.outlook, factor))
+    };
+    let go_to = |name: &NodeName| match wish.outlook {
+        Outlook::Small => fit(name, SLOW_MARGIN_S, 1.0),
+        Outlook::Large => fit(name, limits.slow_if_cached_margin_s, 1.0),
+        // It stays for long after heat and lag have passed.
+        Outlook::Heavy(_) => Some(Candidate::new(fleet, fleet.peer(name)?, loads))
+            .filter(|one| !one.drawbacks(wish).contains(&true)),
+    };
+
     let ring = fleet.ring(wish.role);
     let (near, window) = match neighbourhood(fleet, wish) {
         (Stretch::WHOLE, MANY..) => (ring.any_stretch(draw), 2 * limits.window_min),
         neighbourhood => neighbourhood,
     };
+    let window = if is_heavy { window.max(HEAVY_WINDOW) } else { window };
     let chosen = |one: Candidate, reason| {
         let by_home =
             wish.home.or(wish.last).map(|home| if home == one.name() { Reason::Home } else { Reason::Moved });
@@ -263,9 +319,9 @@ pub fn choose(
         .home
         .into_iter()
         .chain(wish.second_home)
-        .find_map(|home| fit(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
+        .find_map(|home| return_to(home, SLOW_AT_HOME_MARGIN_S, AT_HOME_FACTOR));
     let last = || wish.last.filter(|last| wish.role != Role::Page || is_within_reach(fleet, wish, last));
-    let last = || fit(last()?, limits.slow_if_cached_margin_s, 1.0);
+    let last = || return_to(last()?, limits.slow_if_cached_margin_s, 1.0);
     // A page server's disk outlasts a compute's memory, so it is the compute that gives way.
     if let Some(one) = home.or_else(|| last().filter(|one| wish.role == Role::Page || one.is_apart(wish))) {
         return Some(chosen(one, Reason::Home));
@@ -276,20 +332,28 @@ pub fn choose(
             one.drawbacks(wish),
             one.recent > recent_max,
             survey.is_slow(one.lag_s, SLOW_MARGIN_S),
-            one.emptiness(),
+            one.emptiness(wish),
         )
     };
     for (turn, width) in (1..).zip(ring.widths_from(window)) {
-        let mut pool: Vec<_> =
-            ring.around(near, width).filter_map(|name| fit(name, SLOW_MARGIN_S, 1.0)).collect();
+        let mut pool: Vec<_> = ring.around(near, width).filter_map(go_to).collect();
         if pool.iter().any(|one| one.is_apart(wish)) {
             pool.retain(|one| one.is_apart(wish));
         } else if let Some(one) = last() {
             return Some(chosen(one, Reason::Home));
         }
+        let is_widest =
+            width >= ring.nodes().len() || turn >= WIDTHS_AMONG_MANY && ring.nodes().len() >= MANY;
+        let has_room = |one: &Candidate| survey.has_room(one, wish.outlook, 0.5);
+        if !is_widest || pool.iter().any(has_room) {
+            pool.retain(has_room);
+        }
         let mean = pool.iter().map(|one| one.recent).sum::<f64>() / pool.len() as f64;
-        let cool = pool.into_iter().filter(|one| one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK);
-        if let Some(one) = cool.min_by_key(Candidate::emptiness) {
+        let is_cool = |one: &Candidate| match is_heavy {
+            true => has_room(one) && fit(one.name(), SLOW_MARGIN_S, 1.0).is_some(),
+            false => one.recent <= ABOVE_NEIGHBOURS_MAX * mean + SLACK,
+        };
+        if let Some(one) = pool.into_iter().min_by_key(|one| (!is_cool(one), one.emptiness(wish))) {
             return Some(chosen(one, if width == window { Reason::Neighbour } else { Reason::Further }));
         }
         if turn >= WIDTHS_AMONG_MANY && ring.nodes().len() >= MANY {

@@ -11,6 +11,7 @@ mod choice;
 mod chores;
 mod housing;
 mod liveness;
+mod outlook;
 mod placer;
 mod versions;
 

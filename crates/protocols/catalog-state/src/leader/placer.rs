@@ -10,7 +10,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidewell_core::format::mix;
 use tidewell_core::{DatabaseId, NodeName};
-use tidewell_wire::balance::SMALL_DATABASE_BYTES;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::links::Condition;
 use tidewell_wire::ring::Stretch;
@@ -19,6 +18,7 @@ use tidewell_wire::row::{Process, Row};
 use super::blame::can_spare;
 use super::choice::{Load, Reason, SLOW_MARGIN_S, Survey, Wish, choose, is_within_reach};
 use super::chores::unusable_page_servers;
+use super::outlook::{Outlook, is_large};
 use super::{ByName, Liveness, Standing, slot};
 use crate::{Entry, RowChange, duties_beyond};
 
@@ -27,7 +27,9 @@ const FLIGHT_TIME: Duration = Duration::from_secs(2);
 const HEAT_HALF_LIFE: Duration = Duration::from_millis(500);
 /// A node that gives no news is forgiven by degrees.
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
-const COLD_AFTER: Duration = Duration::from_secs(30);
+/// About as long as it takes to measure a database that starts cold.
+const ARRIVALS_HALF_LIFE: Duration = Duration::from_secs(8);
+const COLD_AFTER: Duration = Duration::from_secs(90);
 const LAG_WEIGHED_OVER: Duration = Duration::from_millis(200);
 const LAG_WEIGHT_MIN: f64 = 1.0 / 32.0;
 
@@ -81,12 +83,13 @@ impl Placer {
         self.now += elapsed;
         self.surveys.clear();
 
-        let [cooling, forgiving] =
-            [HEAT_HALF_LIFE, LAG_HALF_LIFE].map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
+        let [cooling, forgiving, fading] = [HEAT_HALF_LIFE, LAG_HALF_LIFE, ARRIVALS_HALF_LIFE]
+            .map(|half| 0.5f64.powf(elapsed.div_duration_f64(half)));
         if self.now < self.cold_at {
             for load in self.loads.values_mut() {
                 load.recent *= cooling;
                 load.lag_s *= forgiving;
+                load.arrivals.fade(fading);
             }
         }
         while let Some((lapses, key)) = self.lapses.pop_front_if(|(lapses, _)| *lapses <= self.now) {
@@ -106,7 +109,19 @@ impl Placer {
         let peers =
             fleet.workers(node.role).map(|peer| &peer.state.info.name).filter(|peer| **peer != node.name);
         let hottest = peers.map(|peer| self.load(peer).recent).fold(0.0, f64::max);
-        slot(&mut self.loads, &node.name, Load::default).recent = hottest;
+        let load = slot(&mut self.loads, &node.name, Load::default);
+        load.recent = hottest;
+        if load.process.replace(node.incarnation) != Some(node.incarnation) {
+            (load.measured, load.arrivals) = Default::default();
+        }
+        self.surveys.clear();
+    }
+
+    /// Takes in [`super::Balancer::loads`].
+    pub fn weighed(&mut self, measured: &BTreeMap<NodeName, f64>) {
+        for (node, load) in &mut self.loads {
+            load.measured = measured.get(node).copied().unwrap_or_default();
+        }
         self.surveys.clear();
     }
 
@@ -189,7 +204,8 @@ impl Placer {
             let coming = self.flights.get(&(row.id, Slot::Pages)).map(|flight| &flight.0);
             let servers = row.page_server.iter().chain(coming).chain(entry.page_servers());
             let apart_from = zone_to_leave(fleet, row, servers);
-            let wish = Wish { near: near(), apart_from, avoid: &taken, ..wish };
+            let outlook = Outlook::of(entry, Role::Compute);
+            let wish = Wish { outlook, near: near(), apart_from, avoid: &taken, ..wish };
             // A home stays where it is, so the compute follows it.
             let is_near = |last: &&NodeName| row.extras.home.is_none() || is_within_reach(fleet, &wish, last);
             let last = entry.last_compute.as_ref().filter(is_near);
@@ -230,10 +246,12 @@ impl Placer {
         let [mut cut, ill_linked] = badly_linked(fleet, computes.into_iter().flatten().next(), Role::Page);
         cut.extend(unusable_page_servers(row, fleet));
         cut.extend(late.cloned());
+        let outlook = Outlook::of(entry, Role::Page);
         let (home, last) = (row.extras.home.as_ref(), entry.last_page_server.as_ref());
         let second_home = row.extras.second_home.as_ref().filter(|_| row.extras.has_foothold);
         let wish = Wish {
             role: Role::Page,
+            outlook,
             home,
             second_home,
             last,
@@ -258,11 +276,12 @@ impl Placer {
         let survey =
             self.surveys.entry(wish.role).or_insert_with(|| Survey::take(fleet, &self.loads, wish.role));
         let (node, reason) = choose(fleet, &self.loads, survey, &wish, mix(key.0.0 as u64))?;
-        survey.add_placement();
+        survey.add_placement(wish.outlook);
         *self.placed.entry((wish.role, reason)).or_default() += 1;
         let load = slot(&mut self.loads, &node, Load::default);
         load.in_flight += 1;
         load.recent += 1.0;
+        load.arrivals.add(wish.outlook);
         self.cold_at = self.now + COLD_AFTER;
         self.flights.insert(key, (node.clone(), self.now + FLIGHT_TIME));
         self.lapses.push_back((self.now + FLIGHT_TIME, key));
@@ -288,7 +307,7 @@ fn zone_to_leave<'a, 'b>(
     row: &Row,
     nodes: impl Iterator<Item = &'b NodeName>,
 ) -> Option<&'a str> {
-    (u64::from(row.page_count) * row.page_size.bytes() as u64 > SMALL_DATABASE_BYTES).then_some(())?;
+    is_large(row).then_some(())?;
     nodes.filter_map(|node| fleet.peer(node)).find(|peer| peer.takes_work())?.state.info.zone.as_deref()
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewell_catalog_state::leader::{Balancer, Liveness, Move, Workers};
 use tidewell_core::{DatabaseId, NodeName, mix};
-use tidewell_wire::balance::{Burdens, Candidate, Total};
+use tidewell_wire::balance::{Candidate, HEAVY_LOAD, Total, Weighing};
 use tidewell_wire::fleet::{NodeInfo, Role, Vitals};
 use tidewell_wire::links::{Condition, Far};
 
@@ -25,6 +25,7 @@ struct Database {
     home: Option<NodeName>,
     reads_from_disk: bool,
     is_large: bool,
+    may_move: bool,
 }
 
 struct Model {
@@ -66,7 +67,7 @@ impl Model {
         let (nodes, before) = (nodes.split(' ').map(Into::into).collect(), self.databases.len());
         self.databases.resize(
             before + count,
-            Database { load, nodes, home: None, reads_from_disk: false, is_large: false },
+            Database { load, nodes, home: None, reads_from_disk: false, is_large: false, may_move: true },
         );
         &mut self.databases[before..]
     }
@@ -74,16 +75,23 @@ impl Model {
     fn round(&mut self) -> Vec<Move> {
         let role = |node: &NodeName| self.fleet.peer(node).unwrap().state.info.role;
         let (computes, strained) = (self.fleet.ring(Role::Compute).nodes(), self.balancer.strained());
-        let mut reports = BTreeMap::from_iter(computes.iter().map(|name| (name.clone(), Burdens::new())));
-        for (id, Database { load, nodes, home, reads_from_disk, is_large }) in (0..).zip(&self.databases) {
+        let mut reports =
+            BTreeMap::from_iter(computes.iter().map(|name| (name.clone(), Weighing::default())));
+        for (id, Database { load, nodes, home, reads_from_disk, is_large, may_move }) in
+            (0..).zip(&self.databases)
+        {
             self.ticks += 1;
             let load = load * (1.0 + self.noise * ((mix(self.ticks) % 2001) as f64 / 1000.0 - 1.0));
             for node in nodes {
                 let are_caches = |other| role(other) != Role::Log && role(node) != Role::Log;
                 let counts = |other| role(other) == role(node) || *is_large && are_caches(other);
-                let burden = reports.get_mut(&nodes[0]).unwrap().entry(node.clone()).or_default();
+                let Weighing { burdens, heavy } = reports.get_mut(&nodes[0]).unwrap();
+                if load >= HEAVY_LOAD {
+                    *heavy.entry(node.clone()).or_default() += Total::of_one(load);
+                }
+                let burden = burdens.entry(node.clone()).or_default();
                 burden.total += Total::of_one(load);
-                burden.candidates.extend(strained.contains(node).then(|| Candidate {
+                burden.candidates.extend((*may_move && strained.contains(node)).then(|| Candidate {
                     database: DatabaseId(id),
                     load,
                     bytes: 0,
@@ -187,6 +195,34 @@ fn one_huge_database_stays_and_its_busy_neighbours_leave() {
     assert!(model.load("compute-1") <= 20_200.0);
     model.run(ROUNDS_IN_TWO_MINUTES);
     assert_eq!(model.run(200), []);
+}
+
+#[test]
+fn light_databases_do_not_make_room_for_heavy_ones_that_must_stay() {
+    for heavy in [1, 3] {
+        let mut model = Model::new("compute-1 compute-2 page-1 page-2 log-1 log-2 log-3");
+        model.noise = 0.5;
+        model.add(heavy, 4000.0 / heavy as f64, FIRSTS).iter_mut().for_each(|it| it.may_move = false);
+        model.add(2000, 2.0, FIRSTS);
+        model.add(2000, 2.0, "compute-2 page-2 log-1 log-2 log-3");
+        assert_eq!(model.run(ROUNDS_IN_TWO_MINUTES).len(), 0);
+        model.add(4000, 2.0, FIRSTS);
+        model.run(ROUNDS_IN_TWO_MINUTES);
+        assert!((8000.0..9000.0).contains(&(model.load("compute-1") - 4000.0)), "they level their own load");
+    }
+}
+
+#[test]
+fn writers_that_are_being_filled_leave_a_compute_for_their_count_and_not_for_their_pace() {
+    let moved = |counts: [usize; 2], loads: [f64; 2]| {
+        let mut model = Model::new("compute-1 compute-2 page-1 log-1 log-2 log-3");
+        model.add(counts[0], loads[0], FIRSTS);
+        model.add(counts[1], loads[1], "compute-2 page-1 log-1 log-2 log-3");
+        model.databases.iter_mut().for_each(|it| it.reads_from_disk = true);
+        model.run(ROUNDS_IN_TWO_MINUTES).len()
+    };
+    assert_eq!(moved([10, 10], [2000.0, 500.0]), 0);
+    assert_eq!(moved([20, 0], [1000.0, 1000.0]), 8);
 }
 
 #[test]

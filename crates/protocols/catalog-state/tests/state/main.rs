@@ -20,6 +20,7 @@ mod links;
 mod migrations;
 mod names;
 mod pins;
+mod placement;
 mod premises;
 mod previews;
 mod repeats;

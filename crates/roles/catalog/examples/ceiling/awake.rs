@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, NodeName};
 use tidewell_net::Router;
-use tidewell_wire::balance::Weigh;
+use tidewell_wire::balance::WeighApart;
 use tidewell_wire::catalog::{LeavePageServer, RowsChanged};
 use tidewell_wire::compute::Recover;
 use tidewell_wire::page::Flush;
@@ -120,7 +120,7 @@ impl Awake {
             rows.into_iter().for_each(|row| drop(told.0.learn(row)));
             async {}
         });
-        let router = fleet.serve(router, node, |_: Weigh| async { Some(Default::default()) });
+        let router = fleet.serve(router, node, |_: WeighApart| async { Some(Default::default()) });
         let router = fleet.serve(router, node, move |Recover(placement)| {
             let (awake, node) = recovering.clone();
             async move {

@@ -14,18 +14,19 @@ use tidewell_catalog_state::{Entry, read};
 use tidewell_core::{NodeName, Timestamp};
 use tidewell_node::probe_key;
 use tidewell_store_client::Error::Missing;
-use tidewell_wire::balance::{Bequeath, Burdens, MoveLog, Weigh};
+use tidewell_wire::balance::{Bequeath, MoveLog, Weigh, WeighApart, Weighing};
 use tidewell_wire::catalog::Placement;
 use tidewell_wire::compute::{Inspect, Target};
 use tidewell_wire::fleet::Role;
 use tidewell_wire::page::Flush;
 use tidewell_wire::row::Row;
+use tidewell_wire::version::Version;
 use tokio::time::{sleep, timeout};
 
 use super::Leader;
 
 const CALL_TIME: Duration = Duration::from_secs(2);
-const HAND_OVER_TIME: Duration = Duration::from_secs(10);
+const HAND_OVER_TIME: Duration = Duration::from_secs(15);
 const STORE_TIME: Duration = Duration::from_secs(1);
 const UPLOAD_TIME: Duration = Duration::from_secs(3);
 
@@ -39,6 +40,7 @@ impl Leader {
             let reports = self.weigh(Weigh { round, strained: balancer.strained() }).await;
             let workers = Workers::new(&self.desk.lock().fleet);
             let mut moves = balancer.round(&workers, reports);
+            self.desk.lock().placer.weighed(balancer.loads());
             // A database that lives on its caches outlasts an outage of the store only where it is.
             if moves.iter().any(|it| it.role != Role::Log) && !self.store_answers().await {
                 moves.retain(|it| it.role == Role::Log);
@@ -55,15 +57,19 @@ impl Leader {
         }
     }
 
-    async fn weigh(&self, question: Weigh) -> BTreeMap<NodeName, Burdens> {
+    async fn weigh(&self, question: Weigh) -> BTreeMap<NodeName, Weighing> {
         let computes = self.desk.lock().fleet.ring(Role::Compute).nodes().to_vec();
         let answers = computes.into_iter().map(async |compute| {
             let is_empty = self.desk.lock().placer.held(&compute) == 0;
-            let burdens = match is_empty {
-                true => Burdens::new(),
-                false => self.call(&compute, CALL_TIME, question.clone()).await.ok()??,
+            let weighing = if is_empty {
+                Weighing::default()
+            } else if self.member.node.versions().may_use(Version::RELEASE_0_5) {
+                self.call(&compute, CALL_TIME, WeighApart(question.clone())).await.ok()??
+            } else {
+                let burdens = self.call(&compute, CALL_TIME, question.clone()).await.ok()??;
+                Weighing { burdens, ..Weighing::default() }
             };
-            Some((compute, burdens))
+            Some((compute, weighing))
         });
         join_all(answers).await.into_iter().flatten().collect()
     }

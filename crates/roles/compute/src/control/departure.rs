@@ -1,6 +1,6 @@
 //! How databases leave a compute that is drained, overloaded or told to end, without failing the requests that they have in hand.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewell_wire::balance::{AskHeir, MoveLog};
@@ -21,11 +21,33 @@ const STEP: Duration = Duration::from_millis(250);
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(3);
 /// More than a suspend gives the requests in progress.
 const REQUESTS_TIME_MAX: Duration = Duration::from_secs(7);
+/// For a line of writers that keeps moving.
+const BACKLOG_TIME_MAX: Duration = Duration::from_secs(4);
 
-async fn until(mut is_so: impl FnMut() -> bool) {
+/// Waits until something is so, and gives up after `patience`. That begins afresh whenever the count of `in_hand` falls while writers are in line.
+/// Gives whether it did.
+async fn while_writers_advance(
+    database: &Database,
+    in_hand: &Weak<()>,
+    patience: Duration,
+    mut is_so: impl FnMut() -> bool,
+) -> Result<bool, ComputeError> {
+    let (started, mut left, mut has_line) = (Instant::now(), in_hand.strong_count(), false);
+    let mut advanced = None;
     while !is_so() {
+        has_line |= database.writer_waits();
+        if in_hand.strong_count() < left && std::mem::take(&mut has_line) {
+            advanced = Some(Instant::now());
+        }
+        left = in_hand.strong_count();
+        if advanced.unwrap_or(started).elapsed() >= patience
+            || started.elapsed() >= patience.max(BACKLOG_TIME_MAX)
+        {
+            return Err(failure::unavailable("the database has a long request or a kept stream"));
+        }
         sleep(POLL_EVERY).await;
     }
+    Ok(advanced.is_some())
 }
 
 fn is_idle(database: &Database) -> bool {
@@ -42,11 +64,11 @@ pub enum Cause {
 
 impl Cause {
     /// The longest that one try waits for what is under way, and then the longest that it holds new requests back.
-    /// On a crowded compute every request is slow, and those that are held back would be no quicker if they ran.
-    fn patience(&self, is_crowded: bool) -> [Duration; 2] {
+    /// On a crowded compute or behind a backlog every request is slow, and those that are held back would be no quicker if they ran.
+    fn patience(&self, is_slow: bool) -> [Duration; 2] {
         match self {
             Self::Drain => [4000, 5000],
-            Self::Balance(_) if is_crowded => [3000, 2500],
+            Self::Balance(_) if is_slow => [3000, 2500],
             Self::Balance(_) => [1000, 500],
         }
         .map(Duration::from_millis)
@@ -58,13 +80,13 @@ impl Cause {
 pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<(), ComputeError> {
     let Desk { host, cut_gateways, .. } = &*desk;
     let database = host.find(&target).await?;
-    let [wait_max, pause_max] = cause.patience(database.tenant.is_crowded());
+    let is_crowded = database.tenant.is_crowded();
+    let [wait_max, _] = cause.patience(is_crowded);
     let is_optional = matches!(cause, Cause::Balance(_));
     if is_optional && cut_gateways.are_in_use() {
         return Err(failure::unavailable("a gateway that is cut from the catalog couldn't follow it"));
     }
     let _hurry = database.tenant.hurry();
-    let busy = |_| failure::unavailable("the database has a long request or a kept stream");
     // New requests aren't held back for as long as an old one runs, or a stream that must be spared lasts.
     let earlier = database.activity.lock().present_requests();
     let mut spared = if is_optional { database.streams.held() } else { Vec::new() };
@@ -72,9 +94,12 @@ pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<()
         spared.retain(|stream| database.streams.holds(*stream));
         earlier.strong_count() == 0 && spared.is_empty()
     };
-    timeout(wait_max, until(have_ended)).await.map_err(busy)?;
+    let has_advanced = while_writers_advance(&database, &earlier, wait_max, have_ended).await?;
     database.ownership().note(Event::PauseAsked);
     let started = Instant::now();
+    let is_behind = has_advanced && database.activity.lock().has_backlog();
+    let [_, pause_max] = cause.patience(is_crowded || is_behind);
+    let in_hand = if is_behind { database.activity.lock().present_requests() } else { Weak::new() };
     let idle_since = || database.activity.lock().idle_since();
     let is_quiet = || match cause {
         Cause::Drain => {
@@ -88,7 +113,7 @@ pub async fn hand_on(desk: Arc<Desk>, target: Target, cause: Cause) -> Result<()
         Cause::Balance(_) => idle_since()
             .is_some_and(|since| database.streams.held().is_empty() && idle_since() == Some(since)),
     };
-    let mut paused = timeout(pause_max, until(is_quiet)).await.map_err(busy);
+    let mut paused = while_writers_advance(&database, &in_hand, pause_max, is_quiet).await.map(drop);
     if let (Ok(()), Cause::Balance(heir)) = (&paused, cause) {
         paused = appoint(&database, heir).await;
     }

@@ -14,6 +14,7 @@ use crate::failure;
 use crate::ownership::Event;
 
 const REQUESTS_MAX: u32 = 2048;
+const BACKLOG_REQUESTS: u32 = 8;
 const BUFFERED_BYTES_MAX: usize = 256 << 20;
 /// A database that buffers less is served even when the process's budget is spent.
 const BUFFERED_BYTES_SMALL: usize = 1 << 20;
@@ -102,6 +103,10 @@ impl Activity {
     /// When the last request ended, unless one is in progress.
     pub fn idle_since(&self) -> Option<Instant> {
         (self.requests == 0).then_some(self.since)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.requests >= BACKLOG_REQUESTS
     }
 
     /// How many requests have entered since the wake.

@@ -7,8 +7,8 @@ use tokio::time::Instant;
 /// A database that has been awake for fewer may be about to leave by itself.
 const STAY_ROUNDS_MIN: u32 = 2;
 
-/// The loads on a compute, a page server and each log node, and the pages fetched.
-pub type Counts = [f64; 4];
+/// The loads on a compute, a page server and each log node, and the pages that were fetched for misses, filled and recalled.
+pub type Counts = [f64; 6];
 
 /// One database's recent rates. What it did a round ago counts half.
 pub struct Scales {
@@ -43,7 +43,7 @@ fn only_work_that_has_lasted_and_goes_on_is_steady() {
     let (start, round) = (Instant::now(), Duration::from_secs(4));
     let mut scales = Scales::new(start);
     let readings = [(1, 40.0), (2, 80.0), (3, 120.0), (4, 120.0)].map(|(rounds, count)| {
-        let (rates, is_steady) = scales.read(start + rounds * round, [count; 4], round);
+        let (rates, is_steady) = scales.read(start + rounds * round, [count; 6], round);
         (rates[0].round(), is_steady)
     });
     assert_eq!(readings, [(10.0, false), (10.0, true), (10.0, true), (5.0, false)]);

@@ -31,7 +31,11 @@ pub struct Demand {
 impl Demand {
     /// One database's writers may be refused while most threads have nothing to do.
     pub fn is_excessive(&self, now: Instant, threads: f64) -> bool {
-        self.shed.is_some_and(|(_, at)| now - at < WINDOW) && self.busy_cores > threads / 2.0
+        self.shed.is_some_and(|(_, at)| now - at < WINDOW) && self.is_half_busy(threads)
+    }
+
+    pub fn is_half_busy(&self, threads: f64) -> bool {
+        self.busy_cores > threads / 2.0
     }
 
     /// At the end of each window, gives the cores that were asked for in it, and its greatest delay. A refused request

@@ -290,6 +290,10 @@ impl Host {
         Vitals { ready: !self.ending.is_cancelled(), pressure, ..vitals }
     }
 
+    pub fn is_half_busy(&self) -> bool {
+        self.demand.lock().is_half_busy(self.commons.threads as f64)
+    }
+
     /// Gives whether it is more than the compute can meet.
     fn measure_demand(&self) -> bool {
         let Context { metrics, node, wakes, .. } = &*self.context;
