@@ -42,6 +42,9 @@ const BACKLOG_MAX: usize = 1 << 16;
 /// Bytes that no statement needs get one part in this many of the writes, and may be this far ahead of that.
 const UPKEEP_PARTS: u64 = 16;
 const UPKEEP_ADVANCE_MAX: Duration = Duration::from_secs(60);
+/// Hot writers' uploads use up the allowance and fill the queue. So a part of each is left to uploads as short as this.
+const SHORT_UPLOAD_BYTES: u64 = 2 << 20;
+const QUEUE_PARTS: u64 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -332,11 +335,16 @@ impl Tier {
     fn try_to_keep(&self, passing: &Passing, queue_bytes: u64) -> Result<(), Refusal> {
         let range = passing.offset..passing.offset + passing.length();
         let (object, range) = locate(passing.key, range).ok_or(Refusal::Other)?;
+        let (advance_max, queue_bytes) = match passing.purpose {
+            Purpose::Upkeep if passing.length() <= SHORT_UPLOAD_BYTES => {
+                (2 * UPKEEP_ADVANCE_MAX, queue_bytes)
+            }
+            _ => (UPKEEP_ADVANCE_MAX, queue_bytes - queue_bytes / QUEUE_PARTS),
+        };
         let admit = || {
             let state = self.shared.state.lock();
             let is_purged = state.purged.get(&object.database()).is_some_and(|&at| at >= passing.asked);
-            let is_spent =
-                passing.purpose == Purpose::Upkeep && state.upkeep.overdraft() > UPKEEP_ADVANCE_MAX;
+            let is_spent = passing.purpose == Purpose::Upkeep && state.upkeep.overdraft() > advance_max;
             let is_on = state.is_working && !state.is_withheld && state.index.capacity() > 0;
             if !is_on || is_purged || is_spent || passing.asked.elapsed() >= READ_TIME_MAX {
                 return Err(Refusal::Other);
@@ -372,6 +380,12 @@ impl Tier {
         };
         let objects = ranges.into_iter().filter_map(located).collect();
         self.shared.state.lock().index.protected.set(resident, objects);
+    }
+
+    /// Until the result is dropped, room is made last by evicting a database's objects, up to its share of the tier.
+    pub fn keep_awake(&self, database: DatabaseId) -> impl Sized + Send + use<> {
+        self.shared.state.lock().index.awake.add(database);
+        scopeguard::guard(self.shared.clone(), move |shared| shared.state.lock().index.awake.remove(database))
     }
 
     /// How much it holds of a resident's objects that a restart would lose.

@@ -63,6 +63,7 @@ fn open(shared: &Shared) -> io::Result<&Files> {
     let mut index = Index::load(records, sectors);
     let state = &mut *shared.state.lock();
     std::mem::swap(&mut index.protected, &mut state.index.protected);
+    std::mem::swap(&mut index.awake, &mut state.index.awake);
     state.index.era.inspect(|&era| index.enter_era(era));
     (state.index, state.is_soiled) = (index, true);
     for database in Vec::from_iter(state.purged.keys().copied()) {

@@ -218,6 +218,20 @@ async fn uploads_get_only_their_allowance_and_reads_are_kept_all_the_same() {
 }
 
 #[tokio::test]
+async fn short_uploads_are_kept_after_long_ones_have_used_up_the_allowance() {
+    let folder = tempfile::tempdir().unwrap();
+    // Ten MB take 100 s of it.
+    let tier =
+        Tier::start(Options { write_bytes_per_s: 16 * MB / 10, ..options(folder.path(), 64) }).unwrap();
+    flush(&tier).await;
+    let keep = |(number, mb)| {
+        let (key, pieces) = (&Object(1, number).key(), &[Object(1, number).bytes(0..mb * MB)]);
+        tier.keep(&Passing { key, offset: 0, pieces, asked: Instant::now(), purpose: Purpose::Upkeep })
+    };
+    assert_eq!([(1, 10), (2, 10), (3, 1)].map(keep), [true, false, true]);
+}
+
+#[tokio::test]
 async fn a_folder_that_cannot_be_used_makes_an_empty_tier() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let tier = Tier::start(options(file.path(), 16)).unwrap();

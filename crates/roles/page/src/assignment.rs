@@ -87,6 +87,9 @@ async fn run(database: Arc<Database>, server: Arc<Server>) {
         server.absentees.note(&server.node, database.id).await;
         return Box::pin(keeper::purge(&station)).await;
     }
+    // A branch reads its parent's objects.
+    let owners = [Some(database.id), database.row().extras.parent.map(|(parent, _)| parent)];
+    let _kept = owners.map(|owner| Some(server.store.tier()?.keep_awake(owner?)));
     loop {
         let head = database.row().head.as_ref().map(|head| head.object.clone());
         let mut is_awaited = false;

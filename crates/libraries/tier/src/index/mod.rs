@@ -2,8 +2,10 @@
 //!
 //! Entries lie in numbered slots, and those of one object never overlap. Room is made by a hand that goes round the
 //! slots: it takes a credit from each entry that it passes, and evicts one that has none. A read gives an entry new
-//! credit. The hand passes over protected bytes, and cuts an entry down to those that it has.
+//! credit. The hand passes over protected bytes, and cuts an entry down to those that it has. It also passes over some
+//! entries of each database that is [awake](awake).
 
+mod awake;
 mod protected;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -12,6 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewell_core::{DatabaseId, Timestamp};
 
+use self::awake::Awake;
 use self::protected::Protected;
 use crate::entry::{Entry, Object, PAYLOAD_BYTES, SECTOR_BYTES};
 use crate::space::Space;
@@ -48,6 +51,7 @@ pub struct Index {
     pub in_round: Vec<(Slot, Entry)>,
     pub unwritten_bytes: u64,
     pub protected: Protected,
+    pub awake: Awake,
     /// Protected objects that have lost an entry.
     pub impaired: HashSet<Object>,
     /// Objects that the store has lost. The hand passes over these too.
@@ -231,6 +235,9 @@ impl Index {
         let mut passed_over = 0;
         while passed_over < self.slots.len() && !is_done(self) {
             self.hand = (self.hand + 1) % self.slots.len();
+            if self.hand == 0 {
+                self.awake.end_round();
+            }
             passed_over += 1;
             let Some((entry, credit)) = &mut self.slots[self.hand] else { continue };
             let parts = if spares_protected { self.protected.parts_of(entry) } else { Vec::new() };
@@ -238,6 +245,11 @@ impl Index {
                 continue;
             }
             passed_over = 0;
+            let protected: usize = parts.iter().map(|part| part.sectors().len()).sum();
+            let sectors = (entry.sectors().len() - protected).max(1) as u64;
+            if spares_protected && self.awake.spares(entry.object.database(), sectors, *credit == 0) {
+                continue;
+            }
             match credit {
                 0 if spares_protected => self.cut_down(self.hand as Slot, &parts),
                 0 => self.remove(self.hand as Slot),
