@@ -3,7 +3,7 @@
 //! A name says exactly what a database holds, so a later run on the same cluster, or another shard, finds
 //! what is there and makes only what is missing.
 
-use std::{path::PathBuf, str::FromStr, sync::Arc};
+use std::{collections::HashSet, path::PathBuf, str::FromStr, sync::Arc};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -138,9 +138,13 @@ impl Population {
             bench.report_peak_memory()?;
         }
 
-        let existing = admin.names("storm-").await?;
-        let members = bench.plan.shard.members(self.count).map(|number| self.member(number));
-        let missing: Vec<_> = members.filter(|(name, _)| !existing.contains(name)).collect();
+        let mut missing = Vec::from_iter(bench.plan.shard.members(self.count).map(|it| self.member(it)));
+        // The cluster may hold far larger populations of other shapes.
+        let mut existing = HashSet::new();
+        for label in HashSet::<_>::from_iter(missing.iter().map(|(_, dataset)| self.label(dataset))) {
+            existing.extend(admin.names(&format!("storm-{label}-")).await?);
+        }
+        missing.retain(|(name, _)| !existing.contains(name));
         bench.say(format!("making {} copies", missing.len()));
         for_each(missing, SET_UP_WIDTH, async |(name, dataset)| {
             admin.copy(&name, &self.template(&dataset)).await

@@ -121,10 +121,23 @@ impl<'a> Fleet<'a> {
         let table = Table { size_mb: options.hot_mb, compressibility: 2, has_feeds: false };
         let hot = if options.set_up_only { 0 } else { options.members(bench, options.hot).len() };
         let hot = hot::copies(bench, table, hot, || Events::new(table, false, 1)).await?;
+        let mut sleepers = Vec::from_iter(bench.plan.shard.members(population.count));
+        bench.rng().shuffle(&mut sleepers);
+        let woken = if options.set_up_only { 0 } else { options.members(bench, options.visits_max()).len() };
+        let others = sleepers.split_off(woken);
+        bench.say("evicting the databases that stay asleep");
+        let fast = bench.fast_store().await?;
+        let others = others
+            .into_iter()
+            .filter(|_| !options.made)
+            .map(|number| population.member(number).0)
+            .chain(admin.names("template-").await?);
+        for_each(others, SET_UP_WIDTH, async |name| admin.suspend(&name, true).await).await?;
         if options.set_up_only {
             return Ok(None);
         }
 
+        bench.say("playing the applications' first days");
         let calendar = Calendar { earlier_days: 1, repeats: options.phases.len(), ..Calendar::default() };
         let (seed, prefix) = (bench.rng().u64(..), fresh_name("app"));
         let tenant = |number: usize| {
@@ -139,18 +152,6 @@ impl<'a> Fleet<'a> {
         let numbers = Vec::from_iter(options.members(bench, options.sessions));
         let tenants: Vec<_> =
             tokio::task::block_in_place(|| numbers.into_par_iter().map(tenant).collect::<Result<_>>())?;
-
-        let mut sleepers = Vec::from_iter(bench.plan.shard.members(population.count));
-        bench.rng().shuffle(&mut sleepers);
-        let others = sleepers.split_off(options.members(bench, options.visits_max()).len());
-        bench.say("evicting the databases that stay asleep, and playing the applications' first days");
-        let fast = bench.fast_store().await?;
-        let others = others
-            .into_iter()
-            .filter(|_| !options.made)
-            .map(|number| population.member(number).0)
-            .chain(admin.names("template-").await?);
-        for_each(others, SET_UP_WIDTH, async |name| admin.suspend(&name, true).await).await?;
         for_each(&tenants, sessions::DAY_WIDTH, async |tenant| {
             tenant.create(admin).await?;
             for day in 0..EARLIER_DAYS {

@@ -86,7 +86,7 @@ pub struct Options {
     /// The population exists, and those of it that don't wake may stay as they are
     #[arg(long)]
     made: bool,
-    /// Import the templates, make the population and stop
+    /// Import the templates, make and evict the population, and stop
     #[arg(long)]
     set_up_only: bool,
 }
