@@ -58,5 +58,5 @@ The leader's CPU for a branch went from 20.5 to 18.7 ms, which at this rate is n
 
 ## What stands in the way
 
-**Nine storage machines then [kept up with 1,000 branches a second](../../measurements/where-the-time-goes.md) for 45 s, at a p99 of 2,057 ms,** which still misses the goal of 2,000. That is one run, and 300 machines weren't tried again. By extrapolation the leader would receive 35,000 to 48,000 segments a second for them, beside Raft's and the heartbeats'.
+**Nine storage machines then [kept up with 1,000 branches a second](../../measurements/where-the-time-went-in-0.4.0.md) for 45 s, at a p99 of 2,057 ms,** which still misses the goal of 2,000. That is one run, and 300 machines weren't tried again. By extrapolation the leader would receive 35,000 to 48,000 segments a second for them, beside Raft's and the heartbeats'.
 A first write still waits for some twenty calls to the leader in turn, and for two writes to the store. The team's window allows that rate only while an audit entry takes under about 55 ms.
