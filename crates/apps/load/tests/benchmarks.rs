@@ -267,6 +267,8 @@ async fn a_peak_passes_a_right_server_and_catches_a_lost_commit() {
         assert!(figures.contains(line), "{line} is not in {figures}");
     }
     let mock = Mock::start(Flaw::LosesUpdates).await;
+    load(&mock, &format!("{peak} calm --set-up-only")).await.unwrap();
+    assert_eq!(mock.suspended.lock().iter().filter(|name| name.starts_with("storm-")).count(), 20);
     let complaints = load(&mock, &format!("{peak} calm")).await.unwrap_err();
     assert!(complaints.contains("checking ledger-"), "{complaints}");
     let complaints = load(&mock, &format!("{peak} killed")).await.unwrap_err();

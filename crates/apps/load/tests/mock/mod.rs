@@ -35,6 +35,7 @@ pub enum Flaw {
 pub struct Mock {
     pub url: String,
     pub faults: Mutex<Value>,
+    pub suspended: Mutex<Vec<String>>,
     flaw: Flaw,
     dir: tempfile::TempDir,
     databases: Mutex<HashMap<String, Connection>>,
@@ -49,6 +50,7 @@ impl Mock {
         let mock = Arc::new(Self {
             url: format!("http://{}", listener.local_addr().unwrap()),
             faults: json!({"latency_ms": [50, 300], "error_rate": 0.01}).into(),
+            suspended: Mutex::default(),
             flaw,
             dir: tempfile::tempdir().unwrap(),
             databases: Mutex::default(),
@@ -64,7 +66,7 @@ impl Mock {
             .route("/api/v1/databases/{name}", get(sizes).delete(async || StatusCode::NO_CONTENT))
             .route("/api/v1/databases/{name}/usage", get(sizes))
             .route("/api/v1/databases/{name}/file", put(import))
-            .route("/api/v1/databases/{name}/suspend", post(async || "{}"))
+            .route("/api/v1/databases/{name}/suspend", post(suspend))
             .route("/api/v1/teams", post(async || "{}"))
             .route("/api/v1/teams/{name}/tokens", post(Json(json!({"token": "team"}))))
             .route("/api/v1/databases/{name}/tokens", post(Json(json!({"token": "database"}))))
@@ -117,6 +119,11 @@ impl Mock {
         let rows: Value = rows.unwrap().map(Result::unwrap).collect();
         json!({"rows": rows, "affected_row_count": connection.changes()})
     }
+}
+
+async fn suspend(mock: Shared, Path(name): Path<String>) -> &'static str {
+    mock.suspended.lock().push(name);
+    "{}"
 }
 
 async fn pipeline(mock: Shared, Path(name): Path<String>, body: Bytes) -> Response {
