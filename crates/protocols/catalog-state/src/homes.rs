@@ -20,9 +20,12 @@ pub struct Housing {
 }
 
 impl Entry {
+    pub(crate) fn size_bytes(&self) -> u64 {
+        u64::from(self.row.page_count) * self.row.page_size.bytes() as u64
+    }
+
     pub fn merits_foothold(&self) -> bool {
-        let size = u64::from(self.row.page_count) * self.row.page_size.bytes() as u64;
-        size >= FOOTHOLD_SIZE_MIN && self.require_live().is_ok() && !self.is_trashed()
+        self.size_bytes() >= FOOTHOLD_SIZE_MIN && self.require_live().is_ok() && !self.is_trashed()
     }
 
     pub(crate) fn house(&mut self, Housing { evicted_at, from, home, second_home }: Housing) -> Verdict {

@@ -75,7 +75,7 @@ pub(crate) fn admit_database(table: &impl Table, entry: &Entry) -> Verdict {
 /// Only its size needs room. Its history may have carried its team past the quota before, and can't be cut in the trash.
 pub(crate) fn readmit_database(table: &impl Table, entry: &Entry) -> Verdict {
     let mut bare = entry.clone();
-    let size_bytes = u64::from(entry.row.page_count) * entry.row.page_size.bytes() as u64;
+    let size_bytes = entry.size_bytes();
     bare.row.head.iter_mut().for_each(|head| head.stored_bytes = head.stored_bytes.min(size_bytes));
     admit_database(table, &bare)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewell_core::{Incarnation, NodeName, Timestamp};
+use tidewell_wire::balance::SMALL_DATABASE_BYTES;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::links::Condition;
 use tidewell_wire::row::{Member, Process, Row, Segment};
@@ -51,14 +52,21 @@ impl Chore {
 
 pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
     let row = &entry.row;
-    let standing = |process: &Process| fleet.standing(&process.node, Some(process.incarnation));
+    // A large database would start cold on another node, so it sits out a short spell of slow links.
+    let standing_of = |node: &NodeName, incarnation| match fleet.standing(node, incarnation) {
+        Standing::Leaving if entry.size_bytes() > SMALL_DATABASE_BYTES && fleet.is_in_slow_spell(node) => {
+            Standing::Fine
+        }
+        standing => standing,
+    };
+    let standing = |process: &Process| standing_of(&process.node, Some(process.incarnation));
     let has_workers = |role| !fleet.ring(role).nodes().is_empty();
     let can_switch = !entry.deleting && row.extras.unsettled.is_none();
     let owner = row.owner.as_ref().filter(|_| can_switch).map(|owner| standing(&owner.process));
     let any_replica = |wanted| row.replicas.iter().any(|replica| standing(&replica.process) == wanted);
     let needed = |chore: &Chore| match chore {
         Chore::Bury => entry.deleting,
-        Chore::AssignPageServer => match row.page_server.as_ref().map(|node| fleet.standing(node, None)) {
+        Chore::AssignPageServer => match row.page_server.as_ref().map(|node| standing_of(node, None)) {
             None => entry.needs_page_server(now),
             Some(Standing::Fine) => {
                 row.page_server.as_ref().is_some_and(|node| unusable_page_servers(row, fleet).contains(node))

@@ -134,6 +134,8 @@ pub struct Liveness {
     congested_until: Duration,
     silent_zone: Option<String>,
     to_review: BTreeSet<NodeName>,
+    /// The nodes that were drained for slow links too lately to tell that from a hiccup, and until when.
+    slow_spells: BTreeMap<NodeName, Duration>,
     /// The measures are out of date.
     must_blame: bool,
     /// By role. Emptied whenever a node's state changes.
@@ -149,6 +151,7 @@ impl Liveness {
             log_nodes: 0,
             congested_until: Duration::ZERO,
             silent_zone: None,
+            slow_spells: BTreeMap::new(),
             era,
             published,
             age,
@@ -366,6 +369,7 @@ impl Liveness {
         if std::mem::take(&mut self.must_blame) {
             tick.reweighed = self.blame();
         }
+        self.end_slow_spells();
         tick.to_review = std::mem::take(&mut self.to_review);
         tick
     }

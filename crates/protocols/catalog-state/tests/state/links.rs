@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Probe, Want};
+use tidewell_catalog_state::leader::{Chore, Liveness, Placer, Probe, Want, chores};
 use tidewell_catalog_state::read;
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{NodeInfo, Role, Vitals};
@@ -115,6 +115,41 @@ fn a_replaced_compute_loses_its_databases_and_gets_none_until_its_links_have_rec
     fleet.reported(&"compute-1".into(), Default::default());
     report(&mut fleet, &[]);
     assert_eq!(place(&fleet, &catalog).as_str(), "compute-1");
+}
+
+#[test]
+fn a_large_database_sits_out_a_short_spell_of_slow_links_and_leaves_a_long_one() {
+    let mut catalog = Catalog::at(0);
+    catalog.ok(catalog.wake(DB));
+    let (small, mut large) = (catalog.entry(DB), catalog.entry(DB));
+    large.row.page_count = 1 << 20;
+    for (name, chore) in [("compute-1", Chore::Vacate), ("page-1", Chore::AssignPageServer)] {
+        let needs = |fleet: &Liveness| [&small, &large].map(|entry| chores(entry, fleet, catalog.now));
+        let set = |fleet: &mut Liveness, condition| report(fleet, &[(name, condition, "log-1 log-2 log-3")]);
+        // Gives the nodes whose rows are reviewed meanwhile.
+        let pass = |fleet: &mut Liveness, seconds| {
+            let ticks = (0..Duration::from_secs(seconds).as_millis() / TICK.as_millis()).flat_map(|_| {
+                let tick = fleet.tick(TICK);
+                tick.to_probe.iter().for_each(|late| beat(fleet, late.as_str(), 1));
+                tick.to_review
+            });
+            Vec::from_iter(ticks)
+        };
+        let fleet = &mut fleet(4);
+        for _ in 0..2 {
+            set(fleet, Recovering);
+            assert_eq!((pass(fleet, 2), needs(fleet)), (vec![], [vec![], vec![]]));
+            set(fleet, Slow);
+            assert_eq!((pass(fleet, 4), needs(fleet)), (vec![], [vec![chore], vec![]]));
+        }
+        assert_eq!((pass(fleet, 2), needs(fleet)), (vec![name.into()], [vec![chore], vec![chore]]));
+
+        // A cut ends the spell at once.
+        for condition in [Recovering, Slow, Cut] {
+            set(fleet, condition);
+        }
+        assert!(needs(fleet).iter().all(|chores| !chores.is_empty()));
+    }
 }
 
 #[test]

@@ -11,6 +11,8 @@ use super::{Liveness, Peer};
 use crate::leader::blame::{Census, measures};
 
 const CONGESTION_LINGERS: Duration = Duration::from_secs(2);
+/// About what a large database's requests lose when it moves to an empty cache. Slow links cost them less for that long.
+const SLOW_SPELL: Duration = Duration::from_secs(5);
 
 impl Liveness {
     /// Takes in the links that came with a heartbeat. They are judged at the next tick.
@@ -48,6 +50,16 @@ impl Liveness {
             }
         }
         all
+    }
+
+    /// Whether its work is to move only for slow links, which may yet prove to be a hiccup.
+    pub fn is_in_slow_spell(&self, name: &NodeName) -> bool {
+        self.slow_spells.contains_key(name) && self.peer(name).is_some_and(|peer| peer.state.takes_work())
+    }
+
+    pub(super) fn end_slow_spells(&mut self) {
+        let ended = self.slow_spells.extract_if(.., |_, until| *until <= self.age);
+        self.to_review.extend(ended.map(|(name, _)| name));
     }
 
     /// Gives the nodes whose measures have changed.
@@ -89,6 +101,10 @@ impl Liveness {
             let old = std::mem::replace(&mut peer.measure, measures.remove(name));
             if old != peer.measure {
                 reweighed.insert(name.clone());
+                match peer.measure == Some(Measure::Drained) && old < peer.measure {
+                    true => self.slow_spells.insert(name.clone(), self.age + SLOW_SPELL),
+                    false => self.slow_spells.remove(name),
+                };
                 self.to_review
                     .extend((old.max(peer.measure) > Some(Measure::PassedOver)).then(|| name.clone()));
                 self.rings = Default::default();

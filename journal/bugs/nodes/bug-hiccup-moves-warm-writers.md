@@ -1,0 +1,20 @@
+# A hiccup of half a second moved a compute's warm writers
+
+Fixed. Found by the project's own benchmark `peak`, with whole shares on 21 virtual machines.
+
+**How it showed.** With no fault, fourteen hot writers waited up to 3.6 s, two minutes after their start. All had left one compute, and the other two then had fifteen each.
+It happened four times in four minutes of writing, for 0.1 to 1.8 s each. Two of those emptied a compute whose writers were still filling their caches, and the computes then had 21, 9 and none.
+
+**Cause.** That compute's host withheld a third of its CPU time, and its links to three log nodes were slow for 0.46 s. The leader judged it `drained` for that long, which was long enough to suspend every database on it.
+A small database loses a wake by that. A large writer loses its whole cache, which costs far more than the slow links did.
+
+**Fix.** A database of over 64 MiB leaves a compute or a page server that is drained for slow links only once that has lasted 5 s. That is about what the move costs a hot writer, so waiting at most doubles the harm of a line that stays slow.
+Small databases leave at once, as before, and new wakes go elsewhere. A cut, a death and an operator's drain move everything at once.
+
+| option | verdict |
+| --- | --- |
+| wait before any drain | a slow compute's small writers would pay for 5 s, where they pay for 1.3 |
+| ask the compute which databases are warm | exact, but the question crosses the slow line, and page servers would need it too |
+| go by the row's size (chosen) | the leader has it. A large database that has little cached waits needlessly |
+
+**Test.** `a_large_database_sits_out_a_short_spell_of_slow_links_and_leaves_a_long_one`, in `tidewell-catalog-state`.
