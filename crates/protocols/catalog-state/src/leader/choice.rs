@@ -23,7 +23,7 @@
 use tidewell_core::{Incarnation, NodeName};
 use tidewell_wire::balance::HEAVY_LOAD;
 use tidewell_wire::fleet::Role;
-use tidewell_wire::links::Measure;
+use tidewell_wire::links::{Condition, Far, Measure};
 use tidewell_wire::ring::Stretch;
 
 use super::outlook::{Arrivals, Outlook};
@@ -182,6 +182,19 @@ impl<'a> Candidate<'a> {
         ]
     }
 
+    /// Whether it is fit for work, but for links that are or were slow. On busy machines that comes and goes in seconds.
+    fn is_at_worst_slow(&self, fleet: &Liveness, wish: &Wish) -> bool {
+        let is_silent = |condition: &Condition| *condition >= Condition::Silent;
+        let is_hampered = || {
+            let far = Far::Node(self.name().clone());
+            self.peer.links.values().chain(fleet.peers().filter_map(|it| it.links.get(&far))).any(is_silent)
+        };
+        match self.drawbacks(wish) {
+            [false, false, false, false, has_bad_links, false, false] => !has_bad_links || !is_hampered(),
+            _ => false,
+        }
+    }
+
     fn is_apart(&self, wish: &Wish) -> bool {
         wish.apart_from.is_none() || self.peer.state.info.zone.as_deref() != wish.apart_from
     }
@@ -198,9 +211,10 @@ pub struct Survey {
     held: f64,
     recent: f64,
     heat: f64,
-    /// With the arrivals before the survey.
+    large: f64,
+    /// These two are over all that work.
     burden: f64,
-    arrivals: Arrivals,
+    workers: f64,
     /// The quickest's lag, or among many the median's. Of hundreds, some have never been called while the leader was busy.
     quick_s: f64,
     slowest_s: f64,
@@ -209,6 +223,7 @@ pub struct Survey {
 impl Survey {
     pub fn take(fleet: &Liveness, loads: &Loads, role: Role) -> Self {
         let mut all: Vec<_> = fleet.workers(role).map(|peer| Candidate::new(fleet, peer, loads)).collect();
+        let (burden, workers) = (all.iter().map(|one| one.burden).sum(), all.len().max(1) as f64);
         let best = all.iter().map(|one| one.drawbacks(&Wish::any(role))).min();
         all.retain(|one| Some(one.drawbacks(&Wish::any(role))) == best);
         let mut lags = Vec::from_iter(all.iter().map(|one| one.lag_s));
@@ -218,15 +233,18 @@ impl Survey {
             held: all.iter().map(|one| one.held).sum(),
             recent: all.iter().map(|one| one.recent).sum(),
             heat: all.iter().map(|one| one.heat).sum(),
-            burden: all.iter().map(|one| one.burden).sum(),
-            arrivals: Arrivals { load: 0.0, large: all.iter().map(|one| one.large).sum() },
+            large: all.iter().map(|one| one.large).sum(),
+            burden,
+            workers,
             quick_s: *lags.get(if lags.len() < MANY { 0 } else { lags.len() / 2 }).unwrap_or(&f64::INFINITY),
             slowest_s: *lags.last().unwrap_or(&0.0),
         }
     }
 
     pub fn add_placement(&mut self, outlook: Outlook) {
-        self.arrivals.add(outlook);
+        let Arrivals { load, large } = outlook.into();
+        self.burden += load;
+        self.large += large;
         self.held += 1.0;
         self.recent += 1.0;
         self.heat += 1.0;
@@ -238,11 +256,11 @@ impl Survey {
 
     /// `slack` is in times the database's own load.
     fn has_room(&self, one: &Candidate, outlook: Outlook, slack: f64) -> bool {
-        let mean = (self.burden + self.arrivals.load) / self.count;
+        let mean = self.burden / self.workers;
         match outlook {
             Outlook::Small => true,
             Outlook::Large => {
-                one.large <= ROOM_ABOVE_MEAN * self.arrivals.large / self.count + slack
+                one.large <= ROOM_ABOVE_MEAN * self.large / self.count + slack
                     && one.burden <= ABOVE_MEAN_MAX * mean + HEAVY_LOAD
             }
             Outlook::Heavy(load) => one.burden <= ROOM_ABOVE_MEAN * mean + slack * load,
@@ -299,9 +317,9 @@ pub fn choose(
     let go_to = |name: &NodeName| match wish.outlook {
         Outlook::Small => fit(name, SLOW_MARGIN_S, 1.0),
         Outlook::Large => fit(name, limits.slow_if_cached_margin_s, 1.0),
-        // It stays for long after heat and lag have passed.
+        // It stays for long after heat, lag and slow links have passed.
         Outlook::Heavy(_) => Some(Candidate::new(fleet, fleet.peer(name)?, loads))
-            .filter(|one| !one.drawbacks(wish).contains(&true)),
+            .filter(|one| one.is_at_worst_slow(fleet, wish)),
     };
 
     let ring = fleet.ring(wish.role);

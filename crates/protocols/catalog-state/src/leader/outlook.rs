@@ -48,13 +48,20 @@ pub struct Arrivals {
     pub large: f64,
 }
 
+impl From<Outlook> for Arrivals {
+    fn from(outlook: Outlook) -> Self {
+        match outlook {
+            Outlook::Small => Self::default(),
+            Outlook::Large => Self { load: 0.0, large: 1.0 },
+            Outlook::Heavy(load) => Self { load, large: 0.0 },
+        }
+    }
+}
+
 impl Arrivals {
     pub fn add(&mut self, outlook: Outlook) {
-        match outlook {
-            Outlook::Small => {}
-            Outlook::Large => self.large += 1.0,
-            Outlook::Heavy(load) => self.load += load,
-        }
+        let Self { load, large } = outlook.into();
+        (self.load, self.large) = (self.load + load, self.large + large);
     }
 
     pub fn fade(&mut self, factor: f64) {

@@ -7,6 +7,7 @@ use tidewell_catalog_state::leader::{Liveness, Placer, Want};
 use tidewell_catalog_state::{Entry, RowChange};
 use tidewell_core::{NodeName, mix};
 use tidewell_wire::fleet::{NodeInfo, Role, Vitals};
+use tidewell_wire::links::{Condition, Far};
 use tidewell_wire::row::Usage;
 
 use crate::leader::{TICK, info, kill};
@@ -219,6 +220,18 @@ fn writers_with_no_past_stay_spread_while_computes_restart_in_turn() {
         fleet.place_all();
         fleet.start("compute", number, 2);
         fleet.assert_at_most(Role::Compute, 14);
+    }
+}
+
+#[test]
+fn a_compute_that_is_passed_over_gets_heavy_databases_unless_it_is_out_of_reach() {
+    for (condition, share) in [(Condition::Recovering, 8..=10), (Condition::Silent, 0..=0)] {
+        let (mut fleet, compute) = (Fleet::new(3, HOT_USAGE), name("compute", 1));
+        fleet.nodes.reported(&name("gateway", 0), [(Far::Node(compute.clone()), condition)].into());
+        fleet.nodes.tick(Duration::ZERO);
+        assert!(fleet.nodes.peer(&compute).unwrap().measure.is_some());
+        fleet.place_all();
+        assert!(share.contains(&fleet.hot(Role::Compute)[&compute]), "{:?}", fleet.hot(Role::Compute));
     }
 }
 
