@@ -21,6 +21,10 @@ const OUTSIZED_MAX: usize = 4;
 /// Maps may take one part in this many of the cache. The other entries have whatever they leave.
 const MAP_PARTS: u64 = 4;
 const MAP_BYTES_USUALLY: u64 = 2 << 10;
+/// One part in this many is kept free of spent entries, since each shard evicts by itself.
+const FREE_PARTS: u64 = 8;
+/// The latest spent entries keep one part in this many, for reads that were on their way.
+const SPENT_PARTS: u64 = 16;
 
 pub trait Cached: Any + Send + Sync {
     fn bytes(&self) -> usize;
@@ -104,6 +108,8 @@ pub struct Cache {
     capacity: AtomicU64,
     /// The last used is first.
     outsized: Mutex<VecDeque<(TypedKey, Entry)>>,
+    /// Entries that go before all others, the oldest first, each with its weight. Then the sum of those.
+    spent: Mutex<(VecDeque<(TypedKey, u64)>, u64)>,
 }
 
 fn weighed<T: Cached>(value: Arc<T>) -> Entry {
@@ -139,6 +145,7 @@ impl Cache {
             maps: entries(bytes / MAP_PARTS, MAP_BYTES_USUALLY),
             capacity: bytes.into(),
             outsized: Mutex::default(),
+            spent: Mutex::default(),
         }
     }
 
@@ -152,6 +159,7 @@ impl Cache {
 
     pub fn resize(&self, bytes: u64) {
         self.capacity.store(bytes, Relaxed);
+        self.drop_spent();
         self.maps.set_capacity(bytes / MAP_PARTS);
         self.fit_entries();
     }
@@ -179,10 +187,32 @@ impl Cache {
     }
 
     pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
+        self.drop_spent();
         self.holding::<T>().insert(key.of::<T>(), weighed(value));
         if T::is_map() {
             self.fit_entries();
         }
+    }
+
+    /// The entry has served its purpose, so it is the first to go when room is short.
+    pub fn spend<T: Cached>(&self, key: Key, bytes: u64) {
+        {
+            let (spent, all_bytes) = &mut *self.spent.lock();
+            spent.push_back((key.of::<T>(), bytes + ENTRY_OVERHEAD_BYTES));
+            *all_bytes += bytes + ENTRY_OVERHEAD_BYTES;
+        }
+        self.drop_spent();
+    }
+
+    fn drop_spent(&self) {
+        let capacity = self.capacity();
+        let next = || {
+            let (spent, all_bytes) = &mut *self.spent.lock();
+            let is_short = || self.bytes() > capacity - capacity / FREE_PARTS;
+            (*all_bytes > capacity || *all_bytes > capacity / SPENT_PARTS && is_short()).then_some(())?;
+            spent.pop_front().inspect(|(_, bytes)| *all_bytes -= bytes)
+        };
+        std::iter::from_fn(next).for_each(|(key, _)| _ = self.entries.remove(&key));
     }
 
     pub fn remove<T: Cached>(&self, key: Key) {

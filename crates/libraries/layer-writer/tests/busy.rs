@@ -179,7 +179,7 @@ async fn a_fill_relies_on_the_objects_that_it_reads_and_a_checkpoint_does_not() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fill_reads_each_block_once_through_deep_stacks_and_records_and_relies_on_it() {
+async fn a_fill_reads_neighbours_together_and_once_through_deep_stacks_and_records_and_relies_on_it() {
     let mut shop = Shop::new(4096, Some(SHAPE), true);
     shop.write(60_000, 0);
     shop.import().await;
@@ -192,18 +192,24 @@ async fn a_fill_reads_each_block_once_through_deep_stacks_and_records_and_relies
     let opened = Head::open(&shop.store.with_own_cache().background().relying(&reliance), ID, head).await;
     let view = opened.unwrap().view(head.position).await.unwrap().reading_whole_groups();
     let pages = Vec::from_iter((1..=view.page_count()).map(PageNo));
-    let groups = view.siblings(&pages).await.unwrap();
-    let (before, mut count) = (shop.store.counters().requests.load(Relaxed), 0);
-    for mut siblings in groups {
-        view.load_siblings(&mut siblings).await.unwrap();
-        for &page in &siblings.pages {
-            shop.check(page, &view.read_among(&siblings, page).await.unwrap());
-            count += 1;
+    let (batches, counters) = (view.siblings(&pages, 4 << 20).await.unwrap(), shop.store.counters());
+    let counts = || [&counters.requests, &counters.bytes_read].map(|count| count.load(Relaxed));
+    let (before, mut count) = (counts(), 0);
+    for mut batch in batches {
+        view.load_siblings(&mut batch).await;
+        for siblings in &batch {
+            for &page in &siblings.pages {
+                shop.check(page, &view.read_among(siblings, page).await.unwrap());
+                count += 1;
+            }
         }
     }
+    let [requests, bytes] = [0, 1].map(|at| counts()[at] - before[at]);
     let snapshot = &view.reader.snapshot;
     let blocks = Vec::from_iter(snapshot.groups().into_values().flatten().map(|layer| layer.extent));
     assert!(count == pages.len() && snapshot.table.deeper_than(3));
-    assert_eq!(shop.store.counters().requests.load(Relaxed) - before, blocks.len() as u64);
+    let block_bytes: u64 = blocks.iter().map(|block| u64::from(block.length)).sum();
+    assert!(requests < blocks.len() as u64 / 3, "{requests} requests for {} blocks", blocks.len());
+    assert!((block_bytes..block_bytes / 20 * 21).contains(&bytes), "{bytes} bytes for {block_bytes}");
     assert!(blocks.iter().all(|&block| reliance.all().contains_key(&Object::holding(block, ID))));
 }

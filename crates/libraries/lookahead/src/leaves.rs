@@ -29,7 +29,7 @@ const ROWS_MIN: usize = 16;
 /// The scout finds the rest.
 const ROWS_MAX: usize = 4096;
 const TEXT_BYTES_MAX: usize = 2 << 20;
-/// By then the lock holder's more urgent reads would do better.
+/// By then the lock holder's more urgent reads would do better, unless the database keeps missing. They start no fill.
 const PATIENCE: Duration = Duration::from_secs(4);
 const SHAPES_MAX: usize = 64;
 const SHAPE_BYTES_MAX: usize = 4096;
@@ -138,10 +138,17 @@ impl Leaves {
             let trials = self.follow_keys(rank, database, &writes).await?;
             try_out(database, lookout, trials).await
         };
+        let patience = async {
+            let wait = || tidewell_executor::sleep_until(tokio::time::Instant::now() + PATIENCE);
+            wait().await;
+            while database.storage().keeps_missing() {
+                wait().await;
+            }
+        };
         tokio::select! {
             biased;
             gathered = tidewell_admission::wait_in_line(gathering) => gathered.is_some() && is_all && rows <= ROWS_MAX,
-            () = tidewell_executor::sleep_until(tokio::time::Instant::now() + PATIENCE) => false,
+            () = patience => false,
         }
     }
 

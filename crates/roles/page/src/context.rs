@@ -35,6 +35,8 @@ pub struct Context {
     pub group_room: GroupRoom,
     /// For the groups that fills are expanding or sending.
     pub fill_room: GroupRoom,
+    /// For the groups that wait in the cache for their fills.
+    pub open_room: GroupRoom,
     pub metrics: Metrics,
     pub turns: Turns,
     /// Threads that give way to all others, for fills, the prefetches beside them, and floods of reads.
@@ -77,6 +79,7 @@ impl Context {
             memory: Memory::new(options.ingest_bytes() as usize),
             group_room: GroupRoom::new(options.prefetch_bytes()).with_reads(options.prefetch_bytes() / 2),
             fill_room: GroupRoom::new(options.prefetch_bytes() / 2),
+            open_room: GroupRoom::new(options.open_bytes()),
             metrics: Metrics::new(&node.metrics),
             turns: Turns::new(),
             fillers,

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::memory::Share;
+use crate::open_groups::OpenGroups;
 use crate::pupil::Pupil;
 use crate::schedule::Demands;
 use crate::verdict::Verdict;
@@ -71,6 +72,7 @@ pub struct Database {
     pub group_room: OnceLock<Arc<GroupRoom>>,
     /// Its turn at the room for fills.
     pub fill_room: OnceLock<GroupRoom>,
+    pub open_groups: OnceLock<Arc<OpenGroups>>,
     notes: Mutex<Notes>,
 }
 
@@ -115,6 +117,7 @@ impl Database {
             prefetching: AtomicUsize::new(0),
             group_room: OnceLock::new(),
             fill_room: OnceLock::new(),
+            open_groups: OnceLock::new(),
             notes: Mutex::new(Notes {
                 demands,
                 wanted,

@@ -20,7 +20,7 @@
 //! | `residency` | chooses and copies what the disk keeps of databases, attached or not | `Residents` |
 //! | `context`, `verdict`, `pupil`, `absentees`, `templates` | the node, the store and the disk; what each feature remembers | `Context`, `Vouching`, `Lessons` |
 //! | `metrics` | the server's metrics | |
-//! | `failure`, `footprint`, `memory`, `options`, `schedule`, `turns` | budgets and rules that need nothing else here | |
+//! | `failure`, `footprint`, `memory`, `open_groups`, `options`, `schedule`, `turns` | budgets and rules that need nothing else here | |
 //!
 //! A row that attaches a database has to start its task. `server` does so through a function that [`run`] gives it.
 
@@ -42,6 +42,7 @@ mod loans;
 mod memory;
 mod metrics;
 mod onward;
+mod open_groups;
 mod options;
 mod pages;
 mod playbooks;

@@ -57,7 +57,7 @@ async fn serve(
     let database =
         within(request.patience, server, server.find_to_read(request.database, Some(request.history)))
             .await?;
-    if request.class == ReadClass::Background && request.wants_groups() {
+    if crate::fills::is_part_of_one(server, &database, request).await? {
         return crate::fills::serve(server, &database, request, replies).await;
     }
     // A cold writer's misses would take every core, and hold up both wakes and the fill that ends them. So would a flood.

@@ -19,8 +19,9 @@ use crate::database::{Database, Loaded};
 use crate::failure::{PATIENCE, RETRY_PAUSE};
 use crate::server::Server;
 
-/// One reply's worth of pages. Other requests get the thread between two.
-pub const REPLY_BYTES_MAX: usize = 128 << 10;
+/// One reply's worth of pages. Other requests get the thread between two. With their numbers they fit one frame, which
+/// spares the receiver a copy.
+pub const REPLY_BYTES_MAX: usize = 124 << 10;
 /// Prefetches pause while a compute has this much unread, so that a page which a statement needs isn't behind it.
 pub const UNSENT_BYTES_MAX: usize = 1 << 20;
 pub const UNSENT_PAUSE: Duration = Duration::from_millis(1);

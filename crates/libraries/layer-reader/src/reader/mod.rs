@@ -21,17 +21,17 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use tidewell_core::{DatabaseId, PageNo, PageSize, ReadClass};
 use tidewell_layer_format::{Block, Entry, Error, Extent, GroupKey, Manifest, Result, Sheet, find_in};
-use tokio::sync::SemaphorePermit;
 
 pub use self::clippings::Recalled;
 use self::habits::Habits;
 use self::parts::PartSource;
 pub use self::parts::WholeSnapshot;
 pub use self::underlying::Changed;
+use crate::store::bundles::Bundle;
 use crate::store::pieces::{load_piece, transfer_piece};
 use crate::store::transfers::Transfer;
 use crate::usage::{Predictor, Usage};
-use crate::{CacheKey, Cached, Object, Store};
+use crate::{CacheKey, Cached, Object, Store, TakenRoom};
 
 /// How many groups of a long chain are fetched ahead of its reader. SQLite reads as many in about one round.
 const SEQUELS_AHEAD: usize = 48;
@@ -231,11 +231,24 @@ impl Reader {
     }
 
     pub(crate) async fn block(&self, extent: Extent) -> Result<Arc<Block>> {
+        self.block_from(None, extent).await
+    }
+
+    pub(crate) async fn block_from(&self, bundle: Option<Bundle>, extent: Extent) -> Result<Arc<Block>> {
         let database = self.database;
         let begin = |transfer: Transfer| async move {
             let store = transfer.store.clone();
-            let block =
-                transfer_piece(extent, transfer, database, extent.key(database), Block::decode).await?;
+            let cut = match bundle {
+                Some(bundle) => bundle.cut(extent, &transfer).await,
+                None => None,
+            };
+            let block = match cut.and_then(|piece| Block::decode(piece).ok()) {
+                Some(block) => block,
+                None => {
+                    let key = extent.key(database);
+                    Box::pin(transfer_piece(extent, transfer, database, key, Block::decode)).await?
+                }
+            };
             store.remember_slots(database, extent, &block);
             Ok(block)
         };
@@ -250,12 +263,12 @@ impl Reader {
     }
 
     /// No read may ask for room while it holds some.
-    async fn room_for(&self, blocks: &[Extent]) -> Option<SemaphorePermit<'_>> {
+    async fn room_for(&self, blocks: &[Extent]) -> Option<TakenRoom> {
         let missing = || blocks.iter().filter(|&&block| self.is_missing(block)).map(|block| block.length);
         self.store.group_room()?.take(missing).await
     }
 
-    fn is_missing(&self, block: Extent) -> bool {
+    pub(crate) fn is_missing(&self, block: Extent) -> bool {
         !self.is_cached(block) && !self.store.is_loading::<Block>(block.cache_key(self.database))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A [`Store`] is a handle on those, and says for whom and how urgently its reads are made.
 
+pub(crate) mod bundles;
 pub(crate) mod group_room;
 pub(crate) mod maps;
 mod marks;

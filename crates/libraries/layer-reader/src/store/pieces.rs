@@ -16,7 +16,7 @@ use crate::{Cached, Key, Store};
 /// Pieces this close together are fetched in one request, up to `RUN_BYTES_MAX`.
 const GAP_BYTES_MAX: u64 = 256 << 10;
 /// A read of the tier costs far less than a request.
-const KEPT_GAP_BYTES_MAX: u64 = 8 << 10;
+pub(crate) const KEPT_GAP_BYTES_MAX: u64 = 8 << 10;
 const RUN_BYTES_MAX: u64 = 8 << 20;
 /// What the seals that one caller checks may have under way.
 const CHECKED_RUNS_AT_ONCE: usize = 64;
@@ -83,7 +83,17 @@ pub async fn transfer_piece<T>(
 }
 
 /// Gathers pieces into ranges that are each worth one request.
-fn runs(mut extents: Vec<Extent>, is_kept: impl Fn(&Extent) -> bool) -> Vec<(Range<u64>, Vec<Extent>)> {
+fn runs(extents: Vec<Extent>, is_kept: impl Fn(&Extent) -> bool) -> Vec<(Range<u64>, Vec<Extent>)> {
+    let bridges = |gap, to: &Extent| gap <= KEPT_GAP_BYTES_MAX || gap <= GAP_BYTES_MAX && !is_kept(to);
+    runs_within(RUN_BYTES_MAX, extents, bridges)
+}
+
+/// `bridges` says whether a range goes on over a gap of so many bytes, to a piece.
+pub(crate) fn runs_within(
+    bytes_max: u64,
+    mut extents: Vec<Extent>,
+    bridges: impl Fn(u64, &Extent) -> bool,
+) -> Vec<(Range<u64>, Vec<Extent>)> {
     extents.sort_unstable();
     let mut runs: Vec<(Range<u64>, Vec<Extent>)> = Vec::new();
     for extent in extents {
@@ -91,9 +101,8 @@ fn runs(mut extents: Vec<Extent>, is_kept: impl Fn(&Extent) -> bool) -> Vec<(Ran
         match runs.last_mut() {
             Some((run, members))
                 if members[0].object == extent.object
-                    && start <= run.end + GAP_BYTES_MAX
-                    && (start <= run.end + KEPT_GAP_BYTES_MAX || !is_kept(&extent))
-                    && end - run.start <= RUN_BYTES_MAX =>
+                    && bridges(start.saturating_sub(run.end), &extent)
+                    && end - run.start <= bytes_max =>
             {
                 run.end = run.end.max(end);
                 members.push(extent);

@@ -138,10 +138,23 @@ impl Transfer {
     pub(crate) async fn overtake_warm_up(&self, key: &str, range: Range<u64>) -> Option<Bytes> {
         self.store.hedges().then_some(())?;
         self.store.until_warm_up_is_late(self.place.0.database).await?;
+        self.until_it_blocks_a_statement().await;
+        self.fetch_from(&self.store.unhedged(), key, range).await.ok()
+    }
+
+    async fn until_it_blocks_a_statement(&self) {
         while !self.shared.class.lock().blocks_a_statement() {
             self.shared.promoted.notified().await;
         }
-        self.fetch_from(&self.store.unhedged(), key, range).await.ok()
+    }
+
+    /// Returns once a statement is blocked on it, or nobody waits for it.
+    pub(crate) async fn until_urgent_or_unwanted(&self) {
+        tokio::select! {
+            biased;
+            () = self.until_it_blocks_a_statement() => {}
+            () = self.shared.outcome.closed() => {}
+        }
     }
 
     pub async fn fetch_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {

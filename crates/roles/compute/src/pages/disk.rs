@@ -66,6 +66,8 @@ struct Kept {
     /// Freeing a large file's blocks takes a long time, so the shelf is never the last to hold it.
     file: Option<Arc<File>>,
     file_bytes: u64,
+    /// At this size it has used half of the growth that the last look at the disk allowed.
+    look_at_bytes: u64,
     /// Its count of recalls, and since when it has had that.
     idle: (u32, Instant),
 }
@@ -103,6 +105,7 @@ impl Disk {
             shelf: Arc::downgrade(&shelf),
             file: None,
             file_bytes: 0,
+            look_at_bytes: u64::MAX,
             idle: (0, Instant::now()),
         });
         self.budget.shelves_need_care.notify_one();
@@ -172,7 +175,8 @@ impl Disk {
             _ => timeout(READ_TIME_MAX, self.readers.run(read)).await.ok().flatten(),
         };
         let Some(made) = made else {
-            self.fail(&"a read is late");
+            // The fill goes on, since the pages that wait to be written hold it back if the disk has stalled.
+            self.failures.inc();
             return None;
         };
         self.read_bytes.inc_by(bytes as u64);
@@ -194,7 +198,8 @@ impl Disk {
                 all.append(new);
                 *older = all.len();
             }
-            if all.len() > count || tidied.elapsed() >= TIDY_EVERY {
+            let is_growing = all.iter().any(|kept| kept.file_bytes >= kept.look_at_bytes);
+            if all.len() > count || is_growing || tidied.elapsed() >= TIDY_EVERY {
                 self.tidy(&mut all, tidied.elapsed().min(2 * TIDY_EVERY)).await;
                 tidied = Instant::now();
             }
@@ -298,6 +303,7 @@ impl Disk {
                 shelf.file_bytes()
             };
             held_bytes += bytes;
+            kept.look_at_bytes = bytes + (bytes_max.saturating_sub(bytes) / 2).max(BATCH_BYTES_MAX as u64);
             if let Some(file) = kept.file.clone().filter(|_| bytes < kept.file_bytes) {
                 match spawn_blocking(move || file.set_len(bytes)).await.expect("cutting doesn't panic") {
                     Ok(()) => kept.file_bytes = bytes,

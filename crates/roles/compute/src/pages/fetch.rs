@@ -41,28 +41,25 @@ impl Pages {
         room: usize,
         route: Option<Bytes>,
     ) {
-        let wanted = Self::list(fetching, versions, class, room);
+        let listed = versions.iter().filter_map(|&version| Self::list_one(fetching, version, class));
+        let wanted = Vec::from_iter(listed.take(room));
         if !wanted.is_empty() {
             self.claim.context.spawn(self.clone().run(snapshot, wanted, class, route));
         }
     }
 
-    /// Lists those fetches, for the caller to carry out.
-    pub(super) fn list(
+    /// Lists one such fetch, for the caller to carry out.
+    pub(super) fn list_one(
         fetching: &mut Fetching,
-        versions: &[Version],
+        version: Version,
         class: ReadClass,
-        room: usize,
-    ) -> Vec<(Version, Arc<Fetch>)> {
-        let start = |&version: &Version| {
-            let fetch = fetching.entry(version).or_default();
-            let mut asked = fetch.class.lock();
-            asked.is_none_or(|asked| class < asked).then(|| {
-                *asked = Some(class);
-                (version, fetch.clone())
-            })
-        };
-        versions.iter().filter_map(start).take(room).collect()
+    ) -> Option<(Version, Arc<Fetch>)> {
+        let fetch = fetching.entry(version).or_default();
+        let mut asked = fetch.class.lock();
+        asked.is_none_or(|asked| class < asked).then(|| {
+            *asked = Some(class);
+            (version, fetch.clone())
+        })
     }
 
     async fn run(
@@ -122,6 +119,9 @@ impl Pages {
             let patience = if class == ReadClass::Speculative { GUESS_PATIENCE } else { PREFETCH_PATIENCE };
             server::follow(claim, |link| call(link, patience)).await
         };
+        if class.blocks_a_statement() {
+            self.misses.lock().note_wait(started);
+        }
         claim.context.metrics.fetch_seconds.observe(started.elapsed().as_secs_f64());
         if self.versions().trust.is_in_doubt() {
             self.ask_ahead_of_commits();

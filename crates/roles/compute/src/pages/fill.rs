@@ -1,7 +1,8 @@
 //! The fill: fetches the siblings of the leaves that a database keeps missing.
 //!
 //! A page server reads a whole group far more cheaply than its leaves one by one. Misses pay for the fill, and it takes only
-//! room that is free. Nothing waits for it: a writer asks for its own leaves, even those that a fill is about to bring.
+//! room that is free. A writer asks for its own leaves, even those that a fill is about to bring, but its page server
+//! [opens](super::opening) further groups only as fast as the fill and the tier take them.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,11 +23,12 @@ use tokio::time::{sleep, timeout};
 use super::Pages;
 use super::fetch::PREFETCH_PATIENCE;
 use super::fetching::Version;
+use super::opening::Line;
 use super::server::until_moved;
-use super::versions::{Found, Snapshot, Versions};
+use super::versions::{Snapshot, Versions};
 
 /// For all databases together, each of about `BYTES_A_CALL`. A page that a wake needs is never behind more.
-pub const CALLS_MAX: usize = 16;
+pub const CALLS_MAX: usize = 32;
 const BYTES_A_CALL: usize = 2 << 20;
 const CALLS_A_DATABASE_MAX: usize = 8;
 /// Commits wait while their children are looked up.
@@ -50,25 +52,41 @@ pub struct Fill {
     /// How many more pages it may fetch.
     credit: usize,
     tasks: usize,
+    pub(super) line: Line,
+}
+
+impl Fill {
+    pub(super) fn has_in_hand(&self, parent: PageNo) -> bool {
+        self.ready.contains(&parent) || self.asked.contains(&parent)
+    }
 }
 
 impl Pages {
     /// These have come from the page server.
-    pub(super) fn start_fill(self: &Arc<Self>, leaves: &[Leaf]) {
+    pub(super) fn start_fill(self: &Arc<Self>, arrived: Vec<Leaf>) {
         if !self.keeps_missing() {
             return;
         }
-        let (fill, mut versions) = (&mut *self.fill.lock(), self.versions());
+        let mut fetching = self.fetching.lock();
+        let (mut fill, mut versions) = (self.fill.lock(), self.versions());
         if !self.has_room_to_fill(&mut versions) {
             return;
         }
-        for &Leaf { page, parent } in leaves {
-            let is_leaf = |_: &PageNo| versions.peek(page).is_some_and(|it| !Interior::is_one(page.0, it));
-            let Some(parent) = parent.filter(is_leaf) else { continue };
+        let (mut beneath, mut has_line_moved) = (Vec::new(), false);
+        for Leaf { page, parent } in arrived {
+            let Some(parent) = parent.filter(|_| versions.peek(page).is_some()) else { continue };
+            // Only a child shows whether its siblings are leaves, and not the tops of as many groups.
+            if let Some(above) = interior(&versions, page) {
+                let child =
+                    above.children().map(PageNo).find_map(|child| Some((child, versions.lacks(child)?)));
+                beneath.extend(child.map(|(child, at)| (Leaf { page: child, parent: Some(page) }, at)));
+                continue;
+            }
             fill.credit = (fill.credit + PAGES_A_MISS).min(CREDIT_MAX);
             if !fill.asked.contains(&parent) && fill.ready.len() < PARENTS_MAX {
                 fill.ready.swap_remove(&parent);
                 fill.ready.insert(parent);
+                has_line_moved |= fill.line.let_go(parent);
             }
         }
         while fill.tasks < CALLS_A_DATABASE_MAX.min(fill.ready.len()) {
@@ -76,9 +94,15 @@ impl Pages {
             // Those threads give way to commits.
             self.claim.context.wakes.executor().spawn(self.clone().run_fill());
         }
+        let tip = versions.tip();
+        drop((versions, fill));
+        self.ask_for_leaves(&mut fetching, tip, beneath, None);
+        if has_line_moved {
+            self.line_has_moved.notify_waiters();
+        }
     }
 
-    fn has_room_to_fill(&self, versions: &mut Versions) -> bool {
+    pub(super) fn has_room_to_fill(&self, versions: &mut Versions) -> bool {
         versions.resident().has_room_to_fill(self.paging.cache.share_bytes(), self.paging.disk.is_trusted())
     }
 
@@ -113,7 +137,7 @@ impl Pages {
 
     /// Takes one call's worth of parents, and lists their missing children, as of the tip.
     fn next_to_fill(&self, fill: &mut Fill, versions: &mut Versions) -> (Vec<PageNo>, Vec<Version>) {
-        let (tip, mut parents, mut missing) = (versions.tip(), Vec::new(), Vec::new());
+        let (mut parents, mut missing) = (Vec::new(), Vec::new());
         let is_behind = self.paging.cache.budget().unwritten_share() >= 1.0;
         if self.claim.has_ended() || is_behind || !self.has_room_to_fill(versions) {
             fill.ready = IndexSet::default();
@@ -126,15 +150,8 @@ impl Pages {
         {
             fill.asked.insert(parent);
             parents.push(parent);
-            let children = Vec::from_iter(interior(versions, parent).iter().flat_map(Interior::children));
-            for page in children.into_iter().filter(|child| (1..=tip.page_count).contains(child)).map(PageNo)
-            {
-                if versions.peek(page).is_none()
-                    && !versions.resident().is_shelved(page)
-                    && let Found::At(at) = versions.find(page, tip.position)
-                {
-                    missing.push((page, at));
-                }
+            for page in interior(versions, parent).iter().flat_map(Interior::children).map(PageNo) {
+                missing.extend(versions.lacks(page).map(|at| (page, at)));
             }
         }
         fill.credit = fill.credit.saturating_sub(missing.len());
@@ -174,6 +191,6 @@ impl Pages {
     }
 }
 
-fn interior(versions: &Versions, page: PageNo) -> Option<Interior> {
+pub(super) fn interior(versions: &Versions, page: PageNo) -> Option<Interior> {
     Interior::new(page.0, versions.peek(page)?)
 }

@@ -7,13 +7,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewell_core::{PageNo, ReadClass};
+use futures::StreamExt;
+use futures::future::{join, ready};
+use futures::stream::FuturesUnordered;
+use tidewell_core::{PageNo, Position, ReadClass};
 use tidewell_engine::Leaf;
+use tidewell_layer_reader::TakenRoom;
 use tokio::sync::SemaphorePermit;
 use tokio::time::sleep;
 
 use super::Pages;
-use super::fetching::Version;
+use super::fetching::{Fetching, Version};
 use super::versions::Snapshot;
 
 /// A database keeps missing once it has missed this many pages in a window, or a sixteenth of the cache if that is less.
@@ -34,11 +38,29 @@ pub struct Misses {
     /// When the present window began, and the misses since.
     window: Option<(Instant, usize)>,
     until: Option<Instant>,
+    /// When the last wait for the page server ended.
+    waited_until: Option<Instant>,
+}
+
+impl Misses {
+    /// Windows stand still while a statement awaits the page server. Slow misses could otherwise never be many enough.
+    pub(super) fn note_wait(&mut self, began: Instant) {
+        let now = Instant::now();
+        let waited = now - self.waited_until.replace(now).map_or(began, |until| until.max(began));
+        let window = self.window.as_mut().map(|(began, _)| began);
+        window.into_iter().chain(&mut self.until).for_each(|moment| *moment += waited);
+    }
 }
 
 impl Pages {
     pub fn keeps_missing(&self) -> bool {
         self.misses.lock().until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Misses that were counted long ago are still being served.
+    pub(super) fn go_on_missing(&self) {
+        let until = &mut self.misses.lock().until;
+        *until = (*until).max(Some(Instant::now() + WINDOW / 2));
     }
 
     /// Counts pages that a statement needed and memory lacked. Those of a scan don't count, since it won't come back.
@@ -107,7 +129,11 @@ impl Pages {
         self.count_misses(missing.len());
         // The server goes first. While a busy one answers, the clock would drop what had come from the shelf, and the
         // lock's holder would read that again a page at a time.
-        let unshelved = self.versions().resident().unshelved(&missing);
+        let mut unshelved = self.versions().resident().unshelved(&missing);
+        if !unshelved.is_empty() && self.open_groups(&unshelved, &leaves).await {
+            (tip, missing) = self.missing(&leaves);
+            unshelved = self.versions().resident().unshelved(&missing);
+        }
         if !unshelved.is_empty() {
             if !self.fetch_leaves(tip, &unshelved, &leaves).await {
                 return false;
@@ -152,22 +178,11 @@ impl Pages {
 
     /// Fetches some of the leaves from the page server, and has their siblings follow.
     async fn fetch_leaves(self: &Arc<Self>, tip: Snapshot, missing: &[Version], leaves: &[Leaf]) -> bool {
-        let leaves = Vec::from_iter(leaves.iter().filter(|leaf| lists(missing, leaf.page)).copied());
         let fetches = {
+            let leaves = leaves.iter().filter(|leaf| lists(missing, leaf.page));
+            let wanted = leaves.zip(missing).map(|(&leaf, &(_, at))| (leaf, at));
             let mut fetching = self.fetching.lock();
-            let room = (GATHERING_BYTES_MAX / self.page_size.bytes()).saturating_sub(fetching.len());
-            let (wanted, pages) =
-                (Self::list(&mut fetching, missing, ReadClass::Prefetch, room), self.clone());
-            // The cache takes these pages however many commits go by meanwhile.
-            let expected = Vec::from_iter(wanted.iter().map(|((page, _), _)| *page));
-            self.versions().resident().expect(&expected);
-            self.claim.context.spawn(async move {
-                if !wanted.is_empty() {
-                    pages.clone().ask_server(tip, wanted, ReadClass::Prefetch, None).await;
-                    pages.versions().resident().stop_expecting(&expected);
-                    pages.start_fill(&leaves);
-                }
-            });
+            self.ask_for_leaves(&mut fetching, tip, wanted.collect(), None);
             Vec::from_iter(missing.iter().map(|version| fetching.get(version).cloned()))
         };
         // The last to be asked for comes last, as a rule, so this task is woken about once.
@@ -179,9 +194,48 @@ impl Pages {
         }
         true
     }
+
+    /// Makes one call for those that aren't on their way, and hands each to the fill as it comes. With room for
+    /// that, it opens their groups.
+    pub(super) fn ask_for_leaves(
+        self: &Arc<Self>,
+        fetching: &mut Fetching,
+        tip: Snapshot,
+        leaves: Vec<(Leaf, Position)>,
+        opening: Option<TakenRoom>,
+    ) {
+        let (mut wanted, arrivals) = (Vec::new(), FuturesUnordered::new());
+        for (leaf, at) in leaves {
+            let has_room = fetching.len() < GATHERING_BYTES_MAX / self.page_size.bytes();
+            let Some(listed) =
+                has_room.then(|| Self::list_one(fetching, (leaf.page, at), ReadClass::Prefetch)).flatten()
+            else {
+                continue;
+            };
+            let fetch = listed.1.clone();
+            arrivals.push(async move { fetch.image.wait().await.is_ok().then_some(leaf) });
+            wanted.push(listed);
+        }
+        if wanted.is_empty() {
+            return;
+        }
+        // The cache takes these pages however many commits go by meanwhile.
+        let (expected, pages) = (Vec::from_iter(wanted.iter().map(|((page, _), _)| *page)), self.clone());
+        self.versions().resident().expect(&expected);
+        self.claim.context.spawn(async move {
+            let ask = async {
+                let route = opening.as_ref().map(|_| Bytes::new());
+                pages.clone().ask_server(tip, wanted, ReadClass::Prefetch, route).await;
+                drop(opening);
+                pages.versions().resident().stop_expecting(&expected);
+            };
+            let fill = |arrived: Vec<_>| ready(pages.start_fill(arrived.into_iter().flatten().collect()));
+            join(ask, arrivals.ready_chunks(expected.len()).for_each(fill)).await;
+        });
+    }
 }
 
 /// The versions are in order of page.
-fn lists(versions: &[Version], page: PageNo) -> bool {
+pub(super) fn lists(versions: &[Version], page: PageNo) -> bool {
     versions.binary_search_by_key(&page, |version| version.0).is_ok()
 }

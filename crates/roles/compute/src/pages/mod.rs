@@ -10,6 +10,7 @@ mod fill;
 mod gather;
 mod lateness;
 mod meter;
+mod opening;
 mod outage;
 mod paging;
 mod reader;

@@ -3,18 +3,21 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewell_layer_reader::GroupRoom;
 use tokio::sync::Semaphore;
 
 use super::cache::Cache;
 use super::disk::Disk;
-use super::fill;
 use super::lateness::Lateness;
+use super::{fill, opening};
 use crate::context::Context;
 
 pub struct Paging {
     pub cache: Cache,
     pub(super) disk: Disk,
     pub(super) fill_calls: Semaphore,
+    /// For the groups that are being [opened](opening).
+    pub(super) opening_room: GroupRoom,
     pub(super) lateness: Mutex<Lateness>,
 }
 
@@ -25,6 +28,7 @@ impl Paging {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,
             fill_calls: Semaphore::new(fill::CALLS_MAX),
+            opening_room: GroupRoom::new(opening::OPENING_BYTES_MAX),
             lateness: Mutex::default(),
         }))
     }

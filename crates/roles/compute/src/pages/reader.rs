@@ -11,7 +11,7 @@ use tidewell_allocator::prefetch;
 use tidewell_core::{HeadRef, PageNo, PageSize, Position, ReadClass};
 use tidewell_engine::Leaf;
 use tidewell_hrana::Error;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use super::ahead::Ahead;
 use super::fetching::{Fetch, Fetching, Version};
@@ -38,8 +38,9 @@ pub struct Pages {
     pub(super) trail: Trail,
     pub(super) misses: Mutex<Misses>,
     pub(super) recall_turns: Semaphore,
-    /// Locked before `versions`.
+    /// Locked after `fetching`, and before `versions`.
     pub(super) fill: Mutex<Fill>,
+    pub(super) line_has_moved: Notify,
     /// Pages that came with others, until the engine has counted them.
     pub(super) unasked: Mutex<Vec<PageNo>>,
     /// How many pages have come from page servers.
@@ -65,6 +66,7 @@ impl Pages {
             misses: Mutex::default(),
             recall_turns: Semaphore::new(RECALLS_AT_ONCE),
             fill: Mutex::default(),
+            line_has_moved: Notify::new(),
             unasked: Mutex::default(),
             fetched: AtomicU64::new(0),
             filled: AtomicU64::new(0),

@@ -188,6 +188,16 @@ impl Versions {
         }
     }
 
+    /// If neither memory nor the shelf has the page at the tip, the position to read it at. Doesn't count as a use of it.
+    pub fn lacks(&mut self, page: PageNo) -> Option<Position> {
+        let exists = (1..=self.tip.page_count).contains(&page.0);
+        (exists && self.peek(page).is_none() && !self.resident.is_shelved(page)).then_some(())?;
+        match self.find(page, self.tip.position) {
+            Found::At(at) => Some(at),
+            Found::Image(_) => None,
+        }
+    }
+
     /// How to make those of the versions that the shelf has, in their order, unless it has none.
     pub fn recall(&mut self, wanted: &[Version]) -> Option<(Arc<Mutex<Shelf>>, Vec<Recipe>)> {
         let held = self.resident.shelf()?;
