@@ -209,7 +209,7 @@ async fn a_fill_reads_neighbours_together_and_once_through_deep_stacks_and_recor
     let blocks = Vec::from_iter(snapshot.groups().into_values().flatten().map(|layer| layer.extent));
     assert!(count == pages.len() && snapshot.table.deeper_than(3));
     let block_bytes: u64 = blocks.iter().map(|block| u64::from(block.length)).sum();
-    assert!(requests < blocks.len() as u64 / 3, "{requests} requests for {} blocks", blocks.len());
+    assert!(requests < blocks.len() as u64 * 2 / 3, "{requests} requests for {} blocks", blocks.len());
     assert!((block_bytes..block_bytes / 20 * 21).contains(&bytes), "{bytes} bytes for {block_bytes}");
     assert!(blocks.iter().all(|&block| reliance.all().contains_key(&Object::holding(block, ID))));
 }

@@ -13,6 +13,9 @@ use crate::bulk::Bulk;
 use crate::metrics::Metrics;
 use crate::options::{Options, Pools};
 
+/// One thread reads a link, at about 1 GB/s. A wake's pages would wait behind a fill's, too.
+const FILL_LINKS: usize = 4;
+
 pub struct Context {
     pub node: Arc<Node>,
     pub options: Options,
@@ -22,6 +25,8 @@ pub struct Context {
     pub store: Store,
     /// The threads for requests that may wake their database, and their own links to page servers.
     pub wakes: Network,
+    /// Further links, which the same threads read.
+    fills: [Network; FILL_LINKS],
     pub bulk: Bulk,
     pub metrics: Metrics,
 }
@@ -29,14 +34,19 @@ pub struct Context {
 impl Context {
     pub fn new(node: Arc<Node>, options: Options) -> anyhow::Result<Arc<Self>> {
         let wakes = Executor::start_giving_way(node.args.thread_count()?.get())?;
-        let wakes = node.network.sibling(wakes);
-        wakes.route(Router::new());
+        let network = || {
+            let network = node.network.sibling(wakes.clone());
+            network.route(Router::new());
+            network
+        };
+        let (wakes, fills) = (network(), std::array::from_fn(|_| network()));
         node.watch_network(wakes.clone());
         let pools = options.pools();
         Ok(Arc::new(Self {
             log: LogClient::new(node.clone()),
             store: Store::new(node.store()?.with_uploads_in_turn(), StoreOptions::default()),
             wakes,
+            fills,
             bulk: Bulk::new(pools.buffer_bytes),
             metrics: Metrics::new(&node.metrics),
             node,
@@ -49,6 +59,14 @@ impl Context {
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let network = if self.wakes.executor().is_current() { &self.wakes } else { &self.node.network };
         network.executor().spawn(task);
+    }
+
+    /// One of the links to a page server that only fills use.
+    pub fn fill_link(&self, server: &NodeName) -> Option<Link> {
+        let view = self.node.view();
+        let links =
+            self.fills.iter().map(|network| Some(network.link_to(&view.fleet.nodes.get(server)?.info)));
+        links.flatten().min_by_key(|link| link.traffic().open_calls)
     }
 
     /// The link to a page server that the caller's own threads read.

@@ -9,6 +9,7 @@ mod busy_pulls;
 mod catalog_outages;
 mod clock_jumps;
 mod cold_pages;
+mod cold_writers;
 mod copied_disks;
 mod cut_off;
 mod damaged_records;

@@ -37,7 +37,7 @@ const GATHERING_TIME: Duration = Duration::from_millis(10);
 const GATHERINGS_MAX: usize = 4;
 const UNHURRIED_SHARE_MAX: f64 = 0.04;
 /// Of different shelves. A log on the same disk never waits behind more.
-const BATCHES_AT_ONCE: usize = 4;
+const BATCHES_AT_ONCE: usize = 6;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// A page that isn't used for between one and two of these is dropped.
 const AGE: Duration = Duration::from_secs(1800);

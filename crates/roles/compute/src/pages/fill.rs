@@ -4,6 +4,7 @@
 //! room that is free. A writer asks for its own leaves, even those that a fill is about to bring, but its page server
 //! [opens](super::opening) further groups only as fast as the fill and the tier take them.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,9 +28,12 @@ use super::opening::Line;
 use super::server::until_moved;
 use super::versions::{Snapshot, Versions};
 
-/// For all databases together, each of about `BYTES_A_CALL`. A page that a wake needs is never behind more.
-pub const CALLS_MAX: usize = 32;
-const BYTES_A_CALL: usize = 2 << 20;
+/// For all databases together.
+const CALLS: RangeInclusive<usize> = 2..=32;
+/// A smaller cache has smaller calls, and then fewer. Each may bring one parent's children more.
+const BYTES_A_CALL: RangeInclusive<usize> = 512 << 10..=2 << 20;
+/// They bring one part in this many of the cache, which is half of the room for pages that wait to be written.
+const CALLS_PARTS: usize = 16;
 const CALLS_A_DATABASE_MAX: usize = 8;
 /// Commits wait while their children are looked up.
 const PARENTS_A_CALL_MAX: usize = 32;
@@ -74,7 +78,6 @@ impl Pages {
         }
         let (mut beneath, mut has_line_moved) = (Vec::new(), false);
         for Leaf { page, parent } in arrived {
-            let Some(parent) = parent.filter(|_| versions.peek(page).is_some()) else { continue };
             // Only a child shows whether its siblings are leaves, and not the tops of as many groups.
             if let Some(above) = interior(&versions, page) {
                 let child =
@@ -82,6 +85,7 @@ impl Pages {
                 beneath.extend(child.map(|(child, at)| (Leaf { page: child, parent: Some(page) }, at)));
                 continue;
             }
+            let Some(parent) = parent.filter(|_| versions.peek(page).is_some()) else { continue };
             fill.credit = (fill.credit + PAGES_A_MISS).min(CREDIT_MAX);
             if !fill.asked.contains(&parent) && fill.ready.len() < PARENTS_MAX {
                 fill.ready.swap_remove(&parent);
@@ -142,7 +146,8 @@ impl Pages {
         if self.claim.has_ended() || is_behind || !self.has_room_to_fill(versions) {
             fill.ready = IndexSet::default();
         }
-        let bytes_max = BYTES_A_CALL.min(self.paging.cache.budget().bytes_max() / 256);
+        let cache_bytes = self.paging.cache.budget().bytes_max();
+        let bytes_max = (cache_bytes / CALLS_PARTS / calls_max(cache_bytes)).min(*BYTES_A_CALL.end());
         while missing.len() * self.page_size.bytes() < bytes_max
             && parents.len() < PARENTS_A_CALL_MAX
             && missing.len() < fill.credit
@@ -170,7 +175,7 @@ impl Pages {
             patience: PREFETCH_PATIENCE,
             route: Some(Bytes::new()),
         };
-        let mut replies = pin!(claim.context.page_link(&claim.page_server()?).stream(&request));
+        let mut replies = pin!(claim.context.fill_link(&claim.page_server()?)?.stream(&request));
         while !wanted.is_empty() {
             let reply = timeout(request.patience, replies.next()).await.ok()??.ok()?.ok()?;
             self.check_reply(&reply, |version| wanted.remove(&version)).ok()?;
@@ -189,6 +194,10 @@ impl Pages {
         }
         Some(())
     }
+}
+
+pub fn calls_max(cache_bytes: usize) -> usize {
+    (cache_bytes / CALLS_PARTS / BYTES_A_CALL.start()).clamp(*CALLS.start(), *CALLS.end())
 }
 
 pub(super) fn interior(versions: &Versions, page: PageNo) -> Option<Interior> {

@@ -27,7 +27,7 @@ impl Paging {
         Ok(Arc::new(Self {
             disk: Disk::new(node.args.data_dir.clone(), limit, cache.budget().clone(), &node.metrics)?,
             cache,
-            fill_calls: Semaphore::new(fill::CALLS_MAX),
+            fill_calls: Semaphore::new(fill::calls_max(pools.cache_bytes)),
             opening_room: GroupRoom::new(opening::OPENING_BYTES_MAX),
             lateness: Mutex::default(),
         }))

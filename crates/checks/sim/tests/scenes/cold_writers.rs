@@ -1,0 +1,104 @@
+//! Writers that start cold on an index which is several times their page server's memory.
+
+use futures::future::join_all;
+use serde_json::json;
+use tidewell_faults::lab::{Lab, NodeId};
+use tidewell_faults::{patiently, sleep_ms};
+use tidewell_testkit::{Api, Database};
+
+use crate::slow_logs::AWAKE;
+use crate::{api, play_without_detours};
+
+macro_rules! options {
+    ($tier:literal) => {
+        &[AWAKE, "compute=--cache-mb=4", "page=--cache-mb=16", "page=--warm-mb=0", "page=--no-hedge", $tier]
+    };
+}
+
+/// They take 70 MB in 300 groups, which are stored in half of that.
+const KEYS: u64 = 1_000_000;
+const KEY_BYTES: u64 = 30;
+const CLIENTS: u64 = 32;
+const ROWS_A_COMMIT: u64 = 30;
+
+struct Writer<'a> {
+    lab: &'a Lab,
+    api: Api,
+    events: Database,
+    compute: NodeId,
+}
+
+impl<'a> Writer<'a> {
+    async fn start(lab: &'a Lab) -> Self {
+        for role in ["compute", "page"] {
+            lab.role(role).into_iter().skip(1).for_each(|other| lab.kill(other));
+        }
+        sleep_ms(5000).await;
+        let api = api(lab, 0);
+        let events = api.create("events").await;
+        let keys = format!(
+            "SELECT printf('%08X', value * 4294) || hex(randomblob({KEY_BYTES} - 4))
+             FROM generate_series(1, {KEYS})"
+        );
+        events.run(&format!("CREATE TABLE t (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO t {keys}")).await;
+        api.evict("events").await;
+        Self { lab, api, events, compute: lab.role("compute")[0] }
+    }
+
+    async fn insert(&self, rows: u64) {
+        let key = || String::from_iter((0..KEY_BYTES).map(|_| format!("{:02X}", fastrand::u8(..))));
+        let rows = Vec::from_iter((0..rows).map(|_| format!("('{}')", key()))).join(", ");
+        let sql = &format!("INSERT OR IGNORE INTO t VALUES {rows}");
+        patiently(|| async { self.events.script(sql).await.ok() }).await.expect("it commits");
+    }
+
+    async fn metric(&self, node: NodeId, name: &str) -> f64 {
+        self.lab.metric(node, &format!("tidewell_{name}")).await.unwrap()
+    }
+
+    async fn reads_its_index_once_and_in_fewer_requests_than_it_has_groups(&self) {
+        let count = |name| self.metric(self.lab.role("page")[0], name);
+        let counts =
+            async || (count("page_store_requests_total").await, count("page_store_read_bytes_total").await);
+        self.lab.store_faults(json!({"latency_ms": [20, 60], "error_rate": 0.0})).await;
+        let before = counts().await;
+        let client = async |_| {
+            for _ in 0..3 {
+                self.insert(ROWS_A_COMMIT).await;
+            }
+        };
+        join_all((0..CLIENTS).map(client)).await;
+        let after = counts().await;
+        self.api.evict("events").await;
+        assert_eq!(self.events.value("SELECT count(*) FROM t").await, KEYS + 3 * CLIENTS * ROWS_A_COMMIT);
+        let (requests, mb) = (after.0 - before.0, (after.1 - before.1) / 1e6);
+        eprintln!("DBG {requests} {mb}");
+        assert!(requests < 0.0 && mb < 45.0, "{requests} requests brought {mb} MB");
+    }
+}
+
+#[test]
+fn a_cold_writers_groups_wait_in_memory_for_its_fill() {
+    play_without_detours(options!("page=--disk-cache-mb=0"), async |scene| {
+        Writer::start(&scene.lab).await.reads_its_index_once_and_in_fewer_requests_than_it_has_groups().await;
+    });
+}
+
+#[test]
+fn or_on_the_tier() {
+    play_without_detours(options!("page=--disk-cache-mb=200"), async |scene| {
+        Writer::start(&scene.lab).await.reads_its_index_once_and_in_fewer_requests_than_it_has_groups().await;
+    });
+}
+
+#[test]
+fn a_writer_whose_misses_are_too_slow_to_be_many_gets_the_disk_cache() {
+    play_without_detours(options!("page=--disk-cache-mb=0"), async |scene| {
+        let writer = Writer::start(&scene.lab).await;
+        scene.lab.store_faults(json!({"latency_ms": [1000, 1000], "error_rate": 0.0})).await;
+        for _ in 0..100 {
+            writer.insert(1).await;
+        }
+        assert!(writer.metric(writer.compute, "compute_disk_cache_capacity_bytes").await > 0.0);
+    });
+}
