@@ -5,12 +5,15 @@
 //! same statements, and must give the same answers.
 
 mod accounts;
+mod billing;
+mod chat;
 mod forum;
 mod helpdesk;
 pub mod history;
 mod market;
 pub mod model;
 pub mod orm;
+mod school;
 mod table;
 mod tracker;
 
@@ -43,8 +46,14 @@ pub enum App {
     Forum,
     /// With random keys throughout, and no busy end to any table
     Accounts,
+    /// In Drizzle's manner, with UUID keys and joins
+    Chat,
+    /// In TypeORM's manner, with UUID keys and a list that is filtered by a word
+    Billing,
     /// Kept aside for final figures: tune nothing to it
     Helpdesk,
+    /// Kept aside too. It has UUID keys
+    School,
 }
 
 pub struct Application {
@@ -97,7 +106,10 @@ impl Template {
             App::Market => &market::APPLICATION,
             App::Forum => &forum::APPLICATION,
             App::Accounts => &accounts::APPLICATION,
+            App::Chat => &chat::APPLICATION,
+            App::Billing => &billing::APPLICATION,
             App::Helpdesk => &helpdesk::APPLICATION,
+            App::School => &school::APPLICATION,
         };
         let users = ((size_mb << 20) / application.bytes_a_user).max(USERS_MIN);
         let mut schema = Schema::new(application.key, application.text_times, users, compressibility);

@@ -326,6 +326,7 @@ async fn measure(
             first_page: first_page.iter().map(|name| report.waits(name)).collect(),
             later_page: report.waits(&format!("{case}, later page")),
             write: report.waits(&format!("{case}, write")),
+            write_by_app: report.waits(&format!("writes by app, {case} {}", application.name)),
             companion: if_any(options.one_connection, "page through one connection"),
             later_visitor: if_any(options.visitors, "later visitor"),
         };

@@ -41,6 +41,7 @@ pub struct Timing {
     pub first_page: Vec<Waits>,
     pub later_page: Waits,
     pub write: Waits,
+    pub write_by_app: Waits,
     pub companion: Waits,
     pub later_visitor: Waits,
 }
@@ -115,7 +116,7 @@ impl Tenant {
         think().await;
         let start = Instant::now();
         self.write(stream.into_inner(), &session.write).await?;
-        timing.write.record(start.elapsed());
+        [&timing.write, &timing.write_by_app].iter().for_each(|waits| waits.record(start.elapsed()));
         Ok(wait)
     }
 
