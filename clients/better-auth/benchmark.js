@@ -99,7 +99,11 @@ await withCluster(flags.tidewell, flags.up.split(" ").filter(Boolean), async (cl
   // Open loop: a wait runs from the session's scheduled moment. Each page is then loaded again, warm.
   async function measure(name, choose) {
     const pages = await inTurn(tenants, (tenant) => tenant.plan(choose(tenant)));
-    if (flags.idle) await cluster.restartCaches();
+    if (flags.idle) {
+      await cluster.restartCaches();
+      const share = (await cluster.keptBytes()) / tenants.length / statSync(file).size;
+      console.log(`idle, ${name}, on disk: ${(100 * share).toFixed(1)}% of size`);
+    }
     const count = async () => ({ ...(await cluster.storeStats()), sql: tenants.reduce((sum, it) => sum + it.requests, 0) });
     const before = await count();
     const timed = async (page, due) => (await page(), performance.now() - due);
@@ -126,6 +130,7 @@ await withCluster(flags.tidewell, flags.up.split(" ").filter(Boolean), async (cl
     // Otherwise the first case would pay for the first connections, and for compiling the application.
     const spare = await new Tenant().create(cluster, "spare");
     for (let page = 0; page < 20; page++) await (await spare.plan(spare.anyUser()))();
+    await Promise.all(["template", "spare"].map((name) => cluster.evict(name)));
   });
   await night();
   await measure("import", (tenant) => tenant.anyUser());

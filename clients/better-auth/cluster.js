@@ -1,16 +1,19 @@
 // A local cluster in a temporary folder, and the management calls that the benchmark makes.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { createReadStream } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 // For the other nodes to hear that restarted ones are back.
 const SETTLING_MS = 5000;
+// For a page server to save its counts of wakes. With those from before an aged eviction, it would copy whole databases.
+const SAVING_MS = 2500;
 
 async function call(method, url, { token, json, body = JSON.stringify(json) } = {}) {
   const headers = { ...(token && { authorization: `Bearer ${token}` }), ...(json && { "content-type": "application/json" }) };
@@ -71,10 +74,18 @@ class Cluster {
   async restartCaches() {
     const pids = async () =>
       (await readManifest(this.dir)).nodes.filter(({ role }) => ["compute", "page"].includes(role)).map(({ pid }) => pid);
+    await sleep(SAVING_MS);
     const old = await pids();
     for (const pid of old) process.kill(pid);
     while ((await pids()).some((pid) => old.includes(pid))) await sleep(100);
     await sleep(SETTLING_MS);
+  }
+
+  // What the page servers' folders take.
+  async keptBytes() {
+    const servers = (await readManifest(this.dir)).nodes.filter(({ role }) => role === "page");
+    const { stdout } = await promisify(execFile)("du", ["-sck", ...servers.map((node) => node.data_dir)]);
+    return 1024 * parseInt(stdout.trim().split("\n").at(-1));
   }
 
   storeStats() {

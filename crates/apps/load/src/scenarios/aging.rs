@@ -13,6 +13,8 @@ use crate::{
 };
 
 const NOTICE_TIME_MAX: Duration = Duration::from_secs(60);
+/// For a page server to save its counts of wakes. With those from before an aged eviction, it would copy whole databases.
+const SAVING_TIME: Duration = Duration::from_millis(2500);
 
 /// Page servers that stay paused until this is dropped.
 #[derive(Default)]
@@ -49,6 +51,7 @@ impl Bench {
         self.report.figure(&group, "requests", used.requests() * each);
         self.report.figure(&group, "MB", used.bytes_out / 1e6 * each);
         self.report.figure(&group, "seconds", start.elapsed().as_secs_f64() * each);
+        tokio::time::sleep(SAVING_TIME).await;
         self.cluster.restart_caches().await?;
 
         let (mut kept, mut ranges) = (0.0, 0.0);
