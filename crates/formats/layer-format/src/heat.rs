@@ -104,12 +104,15 @@ impl Heat {
         self.trees.is_empty()
     }
 
+    /// Whether it has taken in more than a few jobs.
+    pub fn has_sessions(&self) -> bool {
+        !self.is_a_guess() && self.sessions >= TELLING_SESSIONS_MIN
+    }
+
     /// Whether recent sessions have used a tree. Before the first, any may be, whatever a few jobs have written.
     pub fn may_use(&self, tree: Tree) -> bool {
         let seen = self.trees.iter().find(|&&(root, _)| root == tree.root);
-        self.is_a_guess()
-            || self.sessions < TELLING_SESSIONS_MIN
-            || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
+        !self.has_sessions() || seen.is_some_and(|(_, bands)| bands.iter().sum::<f32>() >= USED_WAITS_MIN)
     }
 
     /// The waits that a session is spared for each MB of each band, given the bands' sizes. It never rises with distance,

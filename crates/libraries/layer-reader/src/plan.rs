@@ -36,8 +36,13 @@ pub struct Forest<'a> {
     trees: Vec<(Tree, Vec<(GroupKey, usize)>)>,
 }
 
-/// The best first.
-pub struct Plan(Vec<(HotObject, Range<u64>)>);
+pub struct Plan {
+    /// The best first.
+    ranges: Vec<(HotObject, Range<u64>)>,
+    /// How often a session is expected to wait for the wanted pieces, and for those of them that were chosen.
+    pub waits: f32,
+    pub spared_waits: f32,
+}
 
 /// Chosen pieces that lie together.
 struct Span {
@@ -154,7 +159,14 @@ impl<'a> Forest<'a> {
             (takes_all || *worth >= worth_min)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
-        pieces.truncate(pieces.iter().take_while(fits).count());
+        let waits_for = |pieces: &[(f32, Extent, u64)]| {
+            let wanted = pieces.iter().filter(|(_, extent, _)| is_wanted(*extent));
+            wanted.map(|(worth, extent, _)| worth * extent.length as f32 / 1e6).sum()
+        };
+        let chosen = pieces.iter().take_while(fits).count();
+        let (spared_waits, other_waits): (f32, f32) =
+            (waits_for(&pieces[..chosen]), waits_for(&pieces[chosen..]));
+        pieces.truncate(chosen);
         let mut before = 0;
         let span = |(worth, extent, group_bytes): (f32, Extent, u64)| {
             let tier = before / TIER_BYTES;
@@ -174,13 +186,14 @@ impl<'a> Forest<'a> {
             let length = u32::try_from(packs[&id].length).ok()?;
             Some((HotObject { owner: packs[&id].owner, generation, nonce, length }, bytes))
         };
-        Plan(spans.into_iter().filter_map(named).collect())
+        let ranges = spans.into_iter().filter_map(named).collect();
+        Plan { ranges, waits: spared_waits + other_waits, spared_waits }
     }
 }
 
 impl Plan {
     pub(crate) fn ranges(self) -> impl Iterator<Item = (HotObject, Range<u64>)> {
-        self.0.into_iter()
+        self.ranges.into_iter()
     }
 
     /// Names as much of it as a row has room for.
@@ -188,10 +201,10 @@ impl Plan {
         let HotSet { packs, stretches, is_abridged, .. } = hot_set;
         (*packs, *stretches, *is_abridged) = Default::default();
         // Which ranges are left out goes by size, since the others take one request each after the head as before it.
-        let mut sizes: Vec<_> = self.0.iter().map(|(_, range)| range.end - range.start).collect();
+        let mut sizes: Vec<_> = self.ranges.iter().map(|(_, range)| range.end - range.start).collect();
         sizes.sort_unstable_by(|a, b| b.cmp(a));
         let too_small = sizes.get(ROW_STRETCHES_MAX).copied().unwrap_or(0);
-        for (pack, range) in self.0 {
+        for (pack, range) in self.ranges {
             let number = packs.iter().position(|&other| other == pack).unwrap_or(packs.len());
             if number == ROW_PACKS_MAX || range.end - range.start <= too_small {
                 *is_abridged = true;

@@ -26,7 +26,8 @@ const FEW_PAGES_BYTES_MAX: u32 = 256 << 10;
 /// A hot set serves cold wakes. So of the wakes that the tier serves alone, only one in this many rewrites it.
 const WARM_WAKES_A_LESSON: u64 = 16;
 
-/// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch.
+/// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch. One that can read
+/// single leaves is warmed up only to save rounds, and never over a narrow link.
 pub fn warm_up(server: &Server, (database, size): (DatabaseId, PageSize), tenant: TeamId, head: &HeadRef) {
     let store = server.store_for(tenant);
     if server.residents.has_first_pages(database) {
@@ -44,6 +45,9 @@ pub fn warm_up(server: &Server, (database, size): (DatabaseId, PageSize), tenant
             let reader = opened.shelf.lazy_reader(opened.root.epoch.snapshot).await.ok()?;
             if is_kept && reader.is_mostly_outlined() {
                 store.recall_pages(database, &head);
+                if !store.is_narrow() {
+                    reader.warm_up_if_quicker().await;
+                }
             } else if !is_kept || store.warm_up(database, &head) {
                 reader.finish_warm_up().await;
             }

@@ -294,7 +294,7 @@ impl Reader {
             Some(room) => room.begin_read(|| self.extents(group).any(needs_store)).await,
             None => None,
         };
-        let found = match self.pick(group, page).await {
+        let found = match self.pick_unless_warmed(group, page).await {
             None => match self.stack(group).await {
                 Ok(stack) => self.find_in(&stack, page)?,
                 Err(failure) => Box::pin(self.pick_saved_or(group, page, failure)).await?,

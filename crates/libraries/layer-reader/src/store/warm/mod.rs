@@ -44,7 +44,7 @@ pub struct WarmUp {
     pub clippings: Clippings,
     pub runs: Runs,
     /// It has sent for groups, and not just for the pages.
-    is_speculating: AtomicBool,
+    pub is_speculating: AtomicBool,
     /// All of its plan has been sent for.
     pub is_planned: AtomicBool,
     /// A piece has been needed that neither the cache nor the tier had.

@@ -147,16 +147,20 @@ impl Runs {
         (reached == wanted.end).then_some(sources)
     }
 
-    /// A copy of a piece. A run that is still queued isn't waited for.
-    async fn cut(&self, extent: Extent) -> Option<Bytes> {
-        let sources = self.sources(extent)?;
-        let mut piece = Vec::with_capacity(extent.length as usize);
-        for (mut state, within) in sources {
+    /// A piece's part of each of its runs. One that is still queued isn't waited for.
+    pub async fn until_landed(&self, extent: Extent) -> Option<Vec<Bytes>> {
+        let mut parts = Vec::new();
+        for (mut state, within) in self.sources(extent)? {
             let landed = state.wait_for(|state| !matches!(state, State::Sent)).await.ok()?.clone();
             let State::Landed(bytes) = landed else { return None };
-            piece.extend_from_slice(bytes.get(within)?);
+            parts.push(bytes.slice_ref(bytes.get(within)?));
         }
-        Some(piece.into())
+        Some(parts)
+    }
+
+    /// A copy of it.
+    async fn cut(&self, extent: Extent) -> Option<Bytes> {
+        Some(self.until_landed(extent).await?.concat().into())
     }
 }
 
