@@ -37,7 +37,8 @@ fn tables(schema: &mut Schema) {
     let company = ("companyId", Refers(TEAMS, Cycle));
     let grant = [company, ("userId", Refers(USERS, Shuffle)), ("role", OneOf(&["owner", "clerk"]))];
     assert_eq!(schema.add("company_user", 1.2, &grant, &["userId companyId", "companyId"]), MEMBERSHIPS);
-    let client = [company, ("email", Email), ("address", Text(60, 500)), ("balance", Number(90_000)), created];
+    let client =
+        [company, ("email", Email), ("address", Text(60, 500)), ("balance", Number(90_000)), created];
     let clients = schema.add("client", 4.0, &client, &["companyId createdAt"]);
     let article = [company, ("name", Text(10, 80)), ("price", Number(50_000))];
     let articles = schema.add("article", 3.0, &article, &["companyId"]);
@@ -52,11 +53,16 @@ fn tables(schema: &mut Schema) {
     let invoices =
         schema.add("invoice", 15.0, &invoice, &["number", "clientId", "companyId status createdAt"]);
     let invoice = ("invoiceId", Refers(invoices, InStep));
-    let line = [invoice, ("articleId", Refers(articles, OfTeam)), ("text", Text(20, 300)), ("sum", Number(9000))];
+    let line =
+        [invoice, ("articleId", Refers(articles, OfTeam)), ("text", Text(20, 300)), ("sum", Number(9000))];
     schema.add("invoice_line", 45.0, &line, &["invoiceId", "articleId"]);
     schema.add("payment", 10.0, &[invoice, ("reference", Token), created], &["invoiceId", "reference"]);
-    let audit =
-        [("invoiceId", Refers(invoices, Recent)), ("userId", Refers(USERS, Member)), ("change", Text(80, 900)), created];
+    let audit = [
+        ("invoiceId", Refers(invoices, Recent)),
+        ("userId", Refers(USERS, Member)),
+        ("change", Text(80, 900)),
+        created,
+    ];
     schema.add("audit", 30.0, &audit, &["invoiceId createdAt", "userId createdAt"]);
     schema.pad_to(34);
 }
@@ -85,7 +91,10 @@ fn list(orm: &mut Orm, company: &Value, status: &str) -> Result<Vec<Value>> {
         ORDER BY @createdAt DESC LIMIT 15";
     let ids = orm.run("invoice", newest, &[company.clone(), status.into()])?.all("id");
     orm.joined("invoice", ("clientId", "client"), &format!("WHERE @id IN ({})", marks(&ids)), &ids)?;
-    let sums = format!("SELECT @invoiceId, SUM(@sum) FROM #invoice_line WHERE @invoiceId IN ({}) GROUP BY 1", marks(&ids));
+    let sums = format!(
+        "SELECT @invoiceId, SUM(@sum) FROM #invoice_line WHERE @invoiceId IN ({}) GROUP BY 1",
+        marks(&ids)
+    );
     orm.run("invoice_line", &sums, &ids)?;
     orm.among("payment", "invoiceId", &ids)?;
     Ok(ids)

@@ -45,7 +45,12 @@ fn tables(schema: &mut Schema) {
     let message = ("message_id", Refers(messages, Recent));
     let reaction = [message, member, ("emoji", OneOf(&["heart", "up", "eyes"])), created];
     schema.add("reaction", 20.0, &reaction, &["message_id user_id"]);
-    schema.add("upload", 4.0, &[message, ("name", Text(10, 60)), ("preview", Text(200, 4000))], &["message_id"]);
+    schema.add(
+        "upload",
+        4.0,
+        &[message, ("name", Text(10, 60)), ("preview", Text(200, 4000))],
+        &["message_id"],
+    );
     schema.add("mention", 8.0, &[message, member, created], &["message_id", "user_id created_at"]);
     schema.add("read_mark", 5.0, &[channel, member, created], &["user_id channel_id"]);
     schema.pad_to(24);

@@ -31,7 +31,12 @@ pub const APPLICATION: Application = Application {
 
 fn tables(schema: &mut Schema) {
     let (created, member) = (("createdAt", Created), ("UserId", Refers(USERS, Member)));
-    schema.add("Users", 1.0, &[("email", Email), ("name", Text(8, 30)), ("bio", Text(20, 600)), created], &["email"]);
+    schema.add(
+        "Users",
+        1.0,
+        &[("email", Email), ("name", Text(8, 30)), ("bio", Text(20, 600)), created],
+        &["email"],
+    );
     let session = [("sid", Token), ("UserId", Refers(USERS, Cycle)), ("data", Text(120, 400)), created];
     schema.add("Sessions", 2.0, &session, &["sid"]);
     let course = [("code", Token), ("syllabus", Text(200, 5000)), ("handedIn", Number(500)), created];
@@ -42,9 +47,12 @@ fn tables(schema: &mut Schema) {
     let units = schema.add("Units", 0.9, &[course, ("title", Text(10, 80)), created], &["CourseId"]);
     let assignment = [("UnitId", Refers(units, Cycle)), ("brief", Text(100, 3000)), created];
     let assignments = schema.add("Assignments", 2.7, &assignment, &["UnitId"]);
-    let submission = [("AssignmentId", Refers(assignments, Any)), member, ("answer", Text(100, 2500)), created];
-    let submissions = schema.add("Submissions", 15.0, &submission, &["AssignmentId UserId", "UserId createdAt"]);
-    let grade = [("SubmissionId", Refers(submissions, InStep)), ("points", Number(100)), ("remark", Text(10, 500))];
+    let submission =
+        [("AssignmentId", Refers(assignments, Any)), member, ("answer", Text(100, 2500)), created];
+    let submissions =
+        schema.add("Submissions", 15.0, &submission, &["AssignmentId UserId", "UserId createdAt"]);
+    let grade =
+        [("SubmissionId", Refers(submissions, InStep)), ("points", Number(100)), ("remark", Text(10, 500))];
     schema.add("Grades", 12.0, &grade, &["SubmissionId"]);
     schema.add("Notices", 2.0, &[course, member, ("body", Text(60, 1500)), created], &["CourseId createdAt"]);
     schema.add("Events", 25.0, &[course, member, ("verb", Text(10, 90)), created], &["UserId createdAt"]);
@@ -68,7 +76,8 @@ fn home(orm: &mut Orm, user: &Value) -> Result<Home> {
         orm.find("Courses", "id", course)?;
     }
     let place = orm.usual(&courses)?;
-    let units = orm.select("Units", "WHERE @CourseId = ? ORDER BY @createdAt", std::slice::from_ref(&place))?;
+    let units =
+        orm.select("Units", "WHERE @CourseId = ? ORDER BY @createdAt", std::slice::from_ref(&place))?;
     let items = orm.among("Assignments", "UnitId", &units.all("id"))?.all("id");
     let counts = format!(
         "SELECT @AssignmentId, count(*) FROM #Submissions WHERE @AssignmentId IN ({}) GROUP BY @AssignmentId",
@@ -83,7 +92,8 @@ fn home(orm: &mut Orm, user: &Value) -> Result<Home> {
 fn item(orm: &mut Orm, assignment: &Value) -> Result<()> {
     let unit = orm.find("Assignments", "id", assignment)?.first("UnitId")?;
     orm.find("Units", "id", &unit)?;
-    let submissions = orm.select("Submissions", "WHERE @AssignmentId = ?", std::slice::from_ref(assignment))?;
+    let submissions =
+        orm.select("Submissions", "WHERE @AssignmentId = ?", std::slice::from_ref(assignment))?;
     orm.among("Grades", "SubmissionId", &submissions.all("id")).map(drop)
 }
 
