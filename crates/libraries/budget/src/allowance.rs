@@ -26,6 +26,8 @@ const CPU_MAX: Duration = Duration::from_millis(250);
 pub enum Reach {
     ThisPage,
     NextPage,
+    /// This one, if the application chooses another row of a list than the first. No rule is for that alone.
+    OtherChoice,
 }
 
 pub struct Allowance {
@@ -33,8 +35,8 @@ pub struct Allowance {
     has_waited: AtomicBool,
     /// Spares a warm statement the lock.
     has_unread: AtomicBool,
-    /// By [`Reach`], so that guesses for a next page take nothing from the others.
-    spent: Mutex<[Spent; 2]>,
+    /// By [`Reach`], so that unlikely guesses take nothing from the others.
+    spent: Mutex<[Spent; 3]>,
 }
 
 #[derive(Default)]
@@ -63,13 +65,9 @@ impl Allowance {
     /// A statement has read this page.
     pub fn note_read(&self, page: PageNo, config: &Config) {
         if self.has_unread.load(Relaxed) {
-            for spent in &mut *self.spent.lock() {
-                if spent.unread.remove(&page) {
-                    config
-                        .prefetch_meter
-                        .iter()
-                        .for_each(|it| it.count(Predictor::Keys, spent.page_bytes, 0));
-                }
+            let take = |spent: &mut Spent| spent.unread.remove(&page).then_some(spent.page_bytes);
+            if let Some(bytes) = self.spent.lock().iter_mut().filter_map(take).max() {
+                config.prefetch_meter.iter().for_each(|it| it.count(Predictor::Keys, bytes, 0));
             }
         }
     }

@@ -101,10 +101,13 @@ impl Follower {
             let try_some = || {
                 while let Some(number) = due.pop_first() {
                     let Open { guess, missed: before } = &mut open[number];
+                    if self.following(|state| state.is_overtaken(guess.rank)) {
+                        continue;
+                    }
                     if std::mem::take(&mut guess.asks_schema) {
                         self.ask_schema(&mut trials, &real, &guess.lookup);
                     }
-                    let tried = trials.run(&real, &guess.lookup);
+                    let tried = trials.run(&real, &guess.lookup, guess.wants_neighbours);
                     let Lookup { shape, sql, .. } = &guess.lookup;
                     if tried.is_none() || self.following(|state| state.playbook.needs_vetting(*shape)) {
                         let vetted = tried.as_ref().and_then(|_| trials.vetted(&real, sql));
@@ -116,7 +119,8 @@ impl Follower {
                     let mut missed = tried.map(|(_, missed)| missed).unwrap_or_default();
                     missed.retain(|&page| before.len() < PAGES_A_GUESS_MAX && before.insert(page));
                     // A real query's own pages are no guess.
-                    if guess.rank.depth > 0 {
+                    if guess.rank.depth > 0 || guess.wants_neighbours {
+                        let reach = if guess.rank.choice.is_some() { Reach::OtherChoice } else { reach };
                         allowance.spend_pages(reach, &mut missed, storage.page_size().bytes());
                     }
                     for page in missed {

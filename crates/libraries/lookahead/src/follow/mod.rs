@@ -8,7 +8,8 @@
 //! same is done for its [`next_page`].
 //!
 //! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
-//! it is prefetches, within an [`allowance`], and its time is no part of the database's. Writes are not foreseen.
+//! it is prefetches, within an [`allowance`], and its time is no part of the database's. So writes are guessed too, each from the
+//! statements before it on its own page.
 
 mod guesses;
 mod next_page;
@@ -20,14 +21,16 @@ mod shape;
 mod trial;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::BuildHasher;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use tidewell_budget::{QUERIES_A_PERIOD, Reach};
 use tidewell_core::Format;
 use tidewell_engine::Engine;
 use tidewell_hrana::{Stmt, Value};
+use tidewell_sql_text::Kind;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -99,6 +102,7 @@ struct Guess {
     lookup: Lookup,
     rank: Rank,
     asks_schema: bool,
+    wants_neighbours: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -110,10 +114,12 @@ struct Rank {
     /// It stands for the key that is taken to be chosen from its list. A rule that takes one row takes that one.
     is_chosen: bool,
     reach: Reach,
+    /// The port at which the application must choose another row than the first, for it to be of use.
+    choice: Option<Port>,
 }
 
 impl Rank {
-    const REAL: Self = Self { depth: 0, place: 0, is_chosen: true, reach: Reach::ThisPage };
+    const REAL: Self = Self { depth: 0, place: 0, is_chosen: true, reach: Reach::ThisPage, choice: None };
 
     /// That of one of its lookups or rows.
     fn at(self, index: usize) -> Self {
@@ -138,7 +144,8 @@ impl State {
 
     fn guess(&mut self, lookup: Lookup, rank: Rank) {
         let guessed = &mut self.spell.guessed;
-        let identity = lookup.identity() ^ u64::from(rank.is_chosen) ^ (rank.reach as u64) << 1;
+        let identity =
+            FxBuildHasher.hash_one((lookup.identity(), rank.is_chosen, rank.reach as u8, rank.choice));
         let is_full =
             guessed.len() >= GUESSES_MAX || self.spell.waiting[rank.reach as usize].len() >= WAITING_MAX;
         if rank.depth > DEPTH_MAX || is_full || !guessed.insert(identity) {
@@ -150,12 +157,16 @@ impl State {
                 .after(lookup.shape, Reach::ThisPage)
                 .any(|it| matches!(it.0.from.side, Side::Column(_)))
         };
-        let asks_schema = rank.depth == 0 && self.is_unknown(lookup.shape);
-        if rank.depth > 0 || asks_schema || shows_keys() || self.playbook.needs_vetting(lookup.shape) {
+        let asks_schema = rank.depth == 0 && self.is_unknown(lookup.shape) && lookup.kind() == Kind::Query;
+        // A full leaf would cost a real insert another round, for the leaves beside it.
+        let wants_neighbours = rank.depth == 0 && self.reads_leaves && lookup.kind() == Kind::Insert;
+        let is_of_use = rank.depth > 0 || asks_schema || wants_neighbours || shows_keys();
+        if is_of_use || self.playbook.needs_vetting(lookup.shape) {
             self.spell.waiting[rank.reach as usize].push_back(Guess {
                 lookup: lookup.clone(),
                 rank,
                 asks_schema,
+                wants_neighbours,
             });
         }
         self.show(lookup.shape, Side::Slot, &lookup.args, rank);
@@ -185,10 +196,19 @@ impl State {
             for (port, lookup) in others {
                 let is_new = alternatives.iter().all(|it| it.1.identity() != lookup.identity());
                 if is_new && alternatives.len() < ALTERNATIVES_MAX {
-                    alternatives.push((port, lookup, Rank { is_chosen: true, ..next }));
+                    alternatives.push((
+                        port,
+                        lookup,
+                        Rank { is_chosen: true, choice: rank.choice.or(Some(port)), ..next },
+                    ));
                 }
             }
         }
+    }
+
+    /// Once the application has chosen, the real query's own guesses take over.
+    fn is_overtaken(&self, rank: Rank) -> bool {
+        rank.choice.is_some_and(|port| self.spell.decided.contains(&port))
     }
 
     fn take_up_alternatives(&mut self) {
@@ -211,6 +231,7 @@ impl State {
             let value = |source: &Source| match source {
                 Source::Key | Source::EarlierKey => Some(key.clone()),
                 Source::Latest(port) => value_at(*port).or_else(|| self.spell.latest.get(port).cloned()),
+                Source::Constant(constant) if Kind::of(sql) == Kind::Insert => Some(constant.inserted()),
                 Source::Constant(Constant(value)) => Some(value.clone()),
             };
             let args = rule.sources.iter().map(value).collect::<Option<_>>()?;
@@ -235,7 +256,10 @@ impl State {
         let chosen = rules.first().map(|rule| rule.from);
         if key.is_some() {
             self.spell.decided.extend(rules.iter().map(|rule| rule.from));
-            self.spell.alternatives.retain(|it| !self.spell.decided.contains(&it.0));
+            let is_open = |port: &Port| !self.spell.decided.contains(port);
+            self.spell
+                .alternatives
+                .retain(|(port, _, rank)| is_open(port) && rank.choice.iter().all(is_open));
         }
         rules.into_iter().for_each(|rule| self.playbook.confirm(rule, &query.sql));
         self.spell.running = query.lookups().collect();
@@ -277,15 +301,16 @@ impl Follower {
         outcome
     }
 
-    /// A client's statement begins. If this gives a query, [`Self::end_query`] wants its rows.
-    pub fn begin_query(&self, text: &str, stmt: &Stmt) -> Option<Query> {
+    /// A client's statement begins. If this gives a query, [`Self::end_query`] wants its rows. A write counts only if it
+    /// `opens_request`, since the scout sees the rest of a request.
+    pub fn begin_query(&self, text: &str, stmt: &Stmt, opens_request: bool) -> Option<Query> {
         let (allowance, config) = (&self.database.budget().guesses, &self.database.budget().config);
         if allowance.count_statement()? == 0 {
             allowance.renew(config);
             self.state.lock().as_mut()?.spell = Spell::default();
             return None;
         }
-        let query = Query::of(text, stmt)?;
+        let query = Query::of(text, stmt, opens_request)?;
         self.following(|state| {
             let Spell { queries, asked, guessed, .. } = &mut state.spell;
             *queries += 1;

@@ -22,13 +22,13 @@ const TEXT_BYTES_MAX: usize = PLAYBOOK_BYTES_MAX / 2;
 const CHANCES_MAX: u8 = 32;
 
 /// A place where a shape's runs show a value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Port {
     pub shape: ShapeId,
     pub side: Side,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Side {
     Slot(u8),
     Column(u8),
@@ -50,6 +50,19 @@ pub enum Source {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Blank", into = "Blank")]
 pub struct Constant(pub Value);
+
+impl Constant {
+    /// What an insert is taken to give in its place. That is most often a new key or the time, which sort last.
+    pub fn inserted(&self) -> Value {
+        match &self.0 {
+            Value::Null | Value::Integer(..PLAIN_NUMBER_MAX) => self.0.clone(),
+            Value::Float(number) if *number < PLAIN_NUMBER_MAX as f64 => self.0.clone(),
+            Value::Integer(_) | Value::Float(_) => Value::Integer(i64::MAX),
+            Value::Text(_) => Value::Text(char::MAX.into()),
+            Value::Blob(_) => Value::Blob(vec![u8::MAX; 2]),
+        }
+    }
+}
 
 /// All that is stored of a constant.
 #[derive(Serialize, Deserialize)]
@@ -103,8 +116,8 @@ impl Rule {
     pub fn pays(&self) -> bool {
         let ninths = match (self.reach(), self.from.side) {
             (Reach::NextPage, _) => 1,
-            (Reach::ThisPage, Side::Column(_)) => 3,
-            (Reach::ThisPage, Side::Slot(_)) => 6,
+            (_, Side::Column(_)) => 3,
+            (_, Side::Slot(_)) => 6,
         };
         9 * u32::from(self.hits) >= ninths * u32::from(self.chances)
     }

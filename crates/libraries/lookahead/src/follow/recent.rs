@@ -89,7 +89,8 @@ impl Recent {
         });
         let lesson = lesson.filter(|(rules, _)| !rules.is_empty());
         let lesson = lesson.unwrap_or_else(|| {
-            (Vec::from_iter(is_new.then(|| self.rule_from_earlier_page(query)).flatten()), None)
+            let may_open_page = is_new && !query.writes;
+            (Vec::from_iter(may_open_page.then(|| self.rule_from_earlier_page(query)).flatten()), None)
         });
         let slots = query.keyed().flat_map(|(at, slot)| slot.values.iter().map(move |value| (at, value)));
         let shown = slots.filter_map(|(at, value)| Some((half(value)?, Side::Slot(at as u8))));

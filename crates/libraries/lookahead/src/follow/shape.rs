@@ -1,9 +1,11 @@
 //! A query taken apart into its *shape*, which all its runs share, and the values of one run.
 //!
 //! Arguments and literals are treated alike, since some clients bind their keys and others write them out. An `IN` list
-//! of any length is one *slot*, so a shape is always run for one key at a time.
+//! of any length is one *slot*, so a shape is always run for one key at a time. A write has a shape too, and an insert's is
+//! that of its first row.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use data_encoding::HEXLOWER_PERMISSIVE;
@@ -11,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tidewell_core::{checksum, mix};
 use tidewell_hrana::{Stmt, Value};
-use tidewell_sql_text::{Token, tokens};
+use tidewell_sql_text::{Kind, Token, tokens};
 
 const SQL_BYTES_MAX: usize = 16 << 10;
 const SLOTS_MAX: usize = 32;
@@ -21,6 +23,8 @@ const NAMES_MAX: usize = 256;
 pub const KEYS_MAX: usize = 48;
 /// A longer value is taken for content and not a key.
 const KEY_BYTES_MAX: usize = 256;
+/// The same in a write, most of whose text is content.
+const WRITTEN_KEY_BYTES_MAX: usize = 64;
 /// Each guess has a copy of its values, which no budget counts.
 const LOOKUP_BYTES_MAX: usize = 512;
 /// Whole numbers from zero to this are taken for limits, flags and the like, which say nothing of any user.
@@ -48,6 +52,7 @@ pub struct Query {
     /// With a `?` for each slot, and no comments.
     pub sql: Arc<str>,
     pub slots: Vec<Slot>,
+    pub writes: bool,
 }
 
 /// A shape, with one value for each slot.
@@ -110,21 +115,28 @@ impl Lookup {
     pub fn identity(&self) -> u64 {
         identity(self.shape, self.args.iter())
     }
+
+    pub fn kind(&self) -> Kind {
+        Kind::of(&self.sql)
+    }
 }
 
 impl Query {
-    /// `None` unless it is a query of modest size, with all its arguments.
-    pub fn of(text: &str, stmt: &Stmt) -> Option<Self> {
-        (text.len() <= SQL_BYTES_MAX && tokens(text).next()?.is_any(&["SELECT", "WITH"])).then_some(())?;
+    /// `None` unless it is a query of modest size, with all its arguments, or such a write that `may_write`.
+    pub fn of(text: &str, stmt: &Stmt, may_write: bool) -> Option<Self> {
+        let verb = tokens(text).next().filter(|_| text.len() <= SQL_BYTES_MAX)?;
+        let writes = verb.is_any(&["INSERT", "REPLACE", "UPDATE", "DELETE"]);
+        (verb.is_any(&["SELECT", "WITH"]) || writes && may_write).then_some(())?;
         let all: Vec<_> = tokens(text).take_while(|token| !token.is(";")).collect();
         let (mut sql, mut slots) = (String::with_capacity(text.len()), Vec::<Slot>::new());
         let (mut parameters, mut at) = (Parameters { stmt, names: Vec::new(), highest: 0 }, 0);
+        let (first_row, later_rows) = if writes { rows_of(&all) } else { Default::default() };
         while let Some(token) = all.get(at) {
             let before = |back: usize, words: &[&str]| at >= back && all[at - back].is_any(words);
             let list = slots.last_mut().filter(|slot| slot.role == Role::Listed && sql.ends_with("(?,"));
             let role = if list.is_some() || before(1, &["("]) && before(2, &["IN"]) {
                 Role::Listed
-            } else if before(1, &["=", "IS"]) && !before(2, &["<", ">", "!"]) {
+            } else if first_row.contains(&at) || before(1, &["=", "IS"]) && !before(2, &["<", ">", "!"]) {
                 Role::Equated
             } else {
                 Role::Other
@@ -138,7 +150,8 @@ impl Query {
                     .map(|(value, length)| (Some(if_short(value)), length))?,
                 _ => literal(*token, suffix, role),
             };
-            match (value, list) {
+            match (if writes { value.map(without_content) } else { value }, list) {
+                _ if later_rows.contains(&at) => {}
                 (None, _) => sql.extend([space, token.text]),
                 (Some(value), Some(list)) => {
                     sql.pop();
@@ -156,6 +169,7 @@ impl Query {
             shape: ShapeId::of(&sql),
             sql: sql.into(),
             slots,
+            writes,
         })
     }
 
@@ -176,6 +190,30 @@ impl Query {
             Lookup { shape: self.shape, sql: self.sql.clone(), args: args.collect() }
         })
     }
+}
+
+/// The tokens of a write's first row of `VALUES`, and those of the others with their commas.
+fn rows_of(all: &[Token<'_>]) -> (Range<usize>, Range<usize>) {
+    let start = all.iter().position(|token| token.is("VALUES")).map_or(all.len(), |at| at + 1);
+    let (mut depth, mut ends) = (0, Vec::new());
+    for (at, token) in all.iter().enumerate().skip(start) {
+        match token.text {
+            "(" => depth += 1,
+            ")" if depth > 0 => {
+                depth -= 1;
+                ends.extend((depth == 0).then_some(at + 1));
+            }
+            "," => {}
+            _ if depth == 0 => break,
+            _ => {}
+        }
+    }
+    let [first, last] = [ends.first(), ends.last()].map(|end| *end.unwrap_or(&start));
+    (start..first, first..last)
+}
+
+fn without_content(value: Value) -> Value {
+    if bytes(&value) <= WRITTEN_KEY_BYTES_MAX { value } else { Value::Null }
 }
 
 /// Numbers a statement's parameters as SQLite does.
@@ -245,10 +283,25 @@ mod tests {
             Stmt::new(format!("{start} o = $1 AND p IN ($2, :x) GROUP BY 1")).with_args(args(3)),
             Stmt { named_args, ..Stmt::new(format!("{start} o = @o AND p IN (:p, $q) GROUP BY 1")) },
         ] {
-            let query = Query::of(stmt.sql.as_ref().unwrap(), &stmt).unwrap();
+            let query = Query::of(stmt.sql.as_ref().unwrap(), &stmt, false).unwrap();
             assert_eq!(*query.sql, format!("{start} o = ? AND p IN (?) GROUP BY 1"));
             let lookups: Vec<_> = query.lookups().map(|lookup| lookup.args).collect();
             assert_eq!(lookups, [7, 900].map(|key| [Value::from("ann"), key.into()]), "{stmt:?}");
+        }
+    }
+
+    #[test]
+    fn an_insert_has_the_shape_of_its_first_row_and_keeps_no_content() {
+        let (start, end) =
+            ("INSERT INTO t (a, b, c) VALUES (?, lower(?), ?)", "ON CONFLICT DO UPDATE SET c = ?");
+        for more in ["", ", (?, lower('bob'), 2), ('x', 'y', (3))"] {
+            let sql = format!("INSERT INTO t (a, b, c) VALUES (?, lower('ann'), '{:65}'){more} {end}", 0);
+            let args = [7, 8, 9].into_iter().filter(|arg| *arg != 8 || !more.is_empty()).map(Value::from);
+            let query = Query::of(&sql, &Stmt::default().with_args(args), true).unwrap();
+            assert_eq!(*query.sql, format!("{start} {end}"));
+            let lookups: Vec<_> = query.lookups().map(|lookup| lookup.args).collect();
+            assert_eq!(lookups, [[7.into(), "ann".into(), Value::Null, 9.into()]]);
+            assert_eq!(query.keyed().count(), 4);
         }
     }
 
@@ -257,9 +310,9 @@ mod tests {
         let huge = format!("SELECT ?{}, ?", usize::MAX);
         let wide = format!("SELECT {}", vec![format!("'{:200}'", 0); 3].join(","));
         for sql in [&wide, "", "DELETE FROM t", "SELECT ?", "SELECT ?0", "SELECT :", "SELECT $", &huge] {
-            assert!(Query::of(sql, &Stmt::default()).is_none(), "{sql}");
+            assert!(Query::of(sql, &Stmt::default(), false).is_none(), "{sql}");
         }
-        let query = Query::of("SELECT x'00ff', x'é', 0x1f, 1e3, 12345, '", &Stmt::default()).unwrap();
+        let query = Query::of("SELECT x'00ff', x'é', 0x1f, 1e3, 12345, '", &Stmt::default(), false).unwrap();
         assert_eq!(&*query.sql, "SELECT ?, ?, ?, ?, ?, ?");
     }
 }

@@ -7,17 +7,18 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tidewell_budget::Budget;
 use tidewell_core::PageNo;
-use tidewell_engine::{Connection, Engine, Snapshot, explain};
+use tidewell_engine::{Connection, Engine, Leaf, LeafSearch, Lookups, Random, Snapshot, existing, explain};
 use tidewell_hrana::{Stmt, Value};
 use tidewell_sql_text::{Kind, tokens};
 use tidewell_sqlite::{Statement, sys};
+use tidewell_sqlite_file::Interior;
 
 use super::playbook::Rule;
 use super::quotes::without_values;
 use super::schema::{self, Reference};
 use super::shape::{KEYS_MAX, Lookup, ShapeId, if_short};
 use crate::hints::{QueryHints, WINDOW_MIN};
-use crate::rig::{Rig, STATEMENT_TIME};
+use crate::rig::{Rig, STATEMENT_TIME, Trial};
 
 const ROW_BYTES_MAX: usize = 1 << 20;
 
@@ -25,6 +26,7 @@ pub struct Trials {
     rig: Rig,
     /// Absent for a shape that can't be tried.
     plans: FxHashMap<ShapeId, Option<Plan>>,
+    writes: FxHashMap<ShapeId, Option<Lookups>>,
     references: Option<Vec<Reference>>,
 }
 
@@ -38,7 +40,7 @@ impl Trials {
     pub async fn begin(database: &Engine, cpu: &mut Duration) -> Option<Self> {
         let rig = Rig::take(database, cpu).await?;
         rig.connection.hooks().time_base.set(STATEMENT_TIME);
-        Some(Self { rig, plans: FxHashMap::default(), references: None })
+        Some(Self { rig, plans: FxHashMap::default(), writes: FxHashMap::default(), references: None })
     }
 
     pub fn end(self, database: &Engine) {
@@ -82,13 +84,18 @@ impl Trials {
         without_values(sql, &names, compiles).map(Into::into)
     }
 
-    /// Gives its first rows and the pages that it missed, or `None` if its shape is no sound query.
+    /// Gives its first rows and the pages that it missed, or `None` if its shape is no sound statement.
     pub fn run(
         &mut self,
         real: &Arc<dyn Snapshot>,
         lookup: &Lookup,
+        with_neighbours: bool,
     ) -> Option<(Vec<Vec<Value>>, Vec<PageNo>)> {
-        let (Self { rig, plans, .. }, stmt) = (self, Stmt { args: lookup.args.clone(), ..Stmt::default() });
+        let stmt = Stmt { args: lookup.args.clone(), ..Stmt::default() };
+        if lookup.kind() != Kind::Query {
+            return Some((Vec::new(), self.missed_by_write(real, lookup, &stmt, with_neighbours)?));
+        }
+        let Self { rig, plans, .. } = self;
         let plan =
             || rig.attempt(real, Kind::Query, 0, None, |it| Plan::of(&it.connection, &lookup.sql, &stmt));
         let Plan { sql, rows: rows_wanted } = plans.entry(lookup.shape).or_insert_with(plan).as_ref()?;
@@ -103,6 +110,45 @@ impl Trials {
         });
         Some((rows, rig.pretend.take_missed()))
     }
+
+    /// An insert isn't run, since the values that stand in for its unknown ones may break a constraint. Its keys lead to
+    /// its leaves all the same.
+    fn missed_by_write(
+        &mut self,
+        real: &Arc<dyn Snapshot>,
+        lookup: &Lookup,
+        stmt: &Stmt,
+        with_neighbours: bool,
+    ) -> Option<Vec<PageNo>> {
+        let (Self { rig, writes, .. }, sql, kind) = (self, &*lookup.sql, lookup.kind());
+        let lookups = || {
+            rig.attempt(real, Kind::Query, 0, None, |Rig { connection, .. }| {
+                explain(connection, sql).map(|_| Lookups::of(connection, sql))
+            })
+        };
+        let lookups = writes.entry(lookup.shape).or_insert_with(lookups).as_ref()?;
+        if kind != Kind::Insert {
+            let trial =
+                (kind == Kind::UpdateOrDelete).then_some(Trial { text: sql, sql, kind, stmt, index: 0 })?;
+            return Some(rig.try_out(real, trial, Random::default().seed(), WINDOW_MIN, None).1);
+        }
+        let (mut search, mut missed) = (LeafSearch::default(), Vec::new());
+        search.add(lookups.routes(stmt), lookups.appends_to);
+        for leaf in search.advance(&**real).0.into_iter().filter(|leaf| real.cached(leaf.page).is_none()) {
+            missed.push(leaf.page);
+            missed.extend(
+                with_neighbours.then(|| neighbours_in_index(&**real, leaf)).flatten().unwrap_or_default(),
+            );
+        }
+        Some(missed)
+    }
+}
+
+/// The missing pages among which SQLite would share out an index's full leaf.
+fn neighbours_in_index(real: &dyn Snapshot, Leaf { page, parent }: Leaf) -> Option<Vec<PageNo>> {
+    let parent = Interior::new(parent?.0, &real.cached(parent?)?).filter(|parent| !parent.is_table())?;
+    let around = parent.around(parent.index_of(page.0)?).filter_map(|page| existing(real, page));
+    Some(around.filter(|&page| real.cached(page).is_none()).collect())
 }
 
 impl Plan {

@@ -40,7 +40,9 @@ impl Request<'_> {
         if self.stream.has_live_transaction() && self.take_cancellation() {
             self.stream.abort(CANCELLED);
         }
-        let query = self.stream.database.follower().begin_query(text, stmt);
+        // A `BEGIN` may come before it.
+        let opens_request = self.index + self.step <= 1;
+        let query = self.stream.database.follower().begin_query(text, stmt, opens_request);
         let was_open = self.stream.has_live_transaction();
         let mut result = self.run_unwatched(text, stmt, cursor, began);
         if let (Some(query), Ok(result)) = (&query, &result) {

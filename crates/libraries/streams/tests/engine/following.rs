@@ -335,3 +335,93 @@ async fn a_playbook_that_is_damaged_or_of_another_schema_changes_no_answer() {
     let text = playbook_of(&woken).await.unwrap().escape_ascii().to_string();
     assert!(text.contains("FROM users") && !text.contains("helper"), "{text}");
 }
+
+/// Adds two comments and a notice to an issue, and hands it to another owner, a statement at a time. Gives each one's trips.
+async fn reply(db: &TestDb, issue: i64, user: i64) -> Vec<u32> {
+    let (mut stream, mut trips) = (db.stream(), Vec::new());
+    stream.ok("BEGIN IMMEDIATE").await;
+    for sql in [
+        format!("INSERT INTO comments VALUES ({issue}, {user}), ({issue}, 'secret')"),
+        format!("INSERT INTO notices VALUES ({user}, 'secret', {issue})"),
+        format!("UPDATE issues SET owner = {user} WHERE id = {issue}"),
+    ] {
+        let began = Instant::now();
+        stream.ok(&sql).await;
+        trips.push(began.elapsed().div_duration_f64(TRIP).round() as u32);
+    }
+    stream.ok("COMMIT").await;
+    trips
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transactions_later_writes_are_fetched_for_beside_its_first_and_never_made() {
+    let db = tracker().await;
+    let (teacher, _) = wake(&db, None).await;
+    reply(&teacher, 200_011, 100_011).await;
+    let playbook = playbook_of(&teacher).await.unwrap();
+    let text = playbook.escape_ascii().to_string();
+    assert!(text.contains("INTO notices") && !text.contains("secret"), "{text}");
+
+    let before = reply(&wake(&db, None).await.0, 205_000, 101_000).await;
+    let (taught, _) = wake(&db, Some(playbook)).await;
+    let after = reply(&taught, 215_000, 103_000).await;
+    assert!(
+        before[1..] == [2, 2] && after[0] <= before[0] && after[1..] == [0, 0],
+        "{before:?} became {after:?}"
+    );
+    sleep(TRIP * 50).await;
+    let counts = "SELECT (SELECT count(*) FROM comments) + (SELECT count(*) FROM notices)";
+    assert_eq!(ask(&taught, counts, &[]).await, [Value::from(40_009)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn where_leaves_are_cheap_an_insert_into_a_full_leaf_takes_no_trip_for_its_neighbours() {
+    let mut trips = Vec::new();
+    for is_wide in [false, true] {
+        // An index that is made in one go has full leaves.
+        let db = tracker().await;
+        db.stream().ok("REINDEX by_issue").await;
+        let (woken, _) = wake(&db, None).await;
+        is_wide.then(|| woken.database.follower().guess_widely());
+        let began = Instant::now();
+        woken.stream().ok("INSERT INTO comments VALUES (210000, '')").await;
+        trips.push(began.elapsed().div_duration_f64(TRIP).round() as u32);
+    }
+    // The index has three levels.
+    assert!(trips[0] > 3 && trips[1] == 3, "{trips:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn guesses_for_other_choices_leave_the_chosen_row_its_allowance() {
+    let script = format!(
+        "CREATE TABLE boards (id INTEGER PRIMARY KEY, team);
+         CREATE TABLE cards (id INTEGER PRIMARY KEY, board, link, pad);
+         CREATE INDEX by_board ON cards (board);
+         INSERT INTO boards SELECT 1000 + value, 2000 + value / 4 FROM generate_series(0, 39);
+         {0} INSERT INTO cards SELECT 9999 + i, 1000 + i % 40, 19999 + i, zeroblob(3000) FROM n;
+         {1}",
+        numbers(1600),
+        ["a", "b", "c", "d"]
+            .map(|table| format!(
+                "CREATE TABLE {table} (id INTEGER PRIMARY KEY, pad); INSERT INTO {table} SELECT link, pad FROM cards;"
+            ))
+            .concat()
+    );
+    let db = TestDb::new(&script).await;
+    // Guesses run ahead of an application that is far away.
+    let visit = async |db: &TestDb, team: i64| {
+        let boards = ask(db, "SELECT id FROM boards WHERE team = ?", &[team.into()]).await;
+        sleep(TRIP * 20).await;
+        let began = Instant::now();
+        let links = ask(db, "SELECT link FROM cards WHERE board = ?", &boards[..1]).await;
+        for table in ["a", "b", "c", "d"] {
+            ask(db, &format!("SELECT length(pad) FROM {table} WHERE id IN (...)"), &links).await;
+        }
+        began.elapsed().div_duration_f64(TRIP).round() as u32
+    };
+    let (teacher, _) = wake(&db, None).await;
+    visit(&teacher, 2001).await;
+    let (woken, _) = wake(&db, playbook_of(&teacher).await).await;
+    woken.database.follower().guess_widely();
+    assert_eq!(visit(&woken, 2007).await, 0);
+}
