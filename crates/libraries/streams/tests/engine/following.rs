@@ -379,44 +379,52 @@ async fn where_leaves_are_cheap_an_insert_into_a_full_leaf_takes_no_trip_for_its
     let mut trips = Vec::new();
     for is_wide in [false, true] {
         // An index that is made in one go has full leaves.
-        let db = tracker().await;
-        db.stream().ok("REINDEX by_issue").await;
-        let (woken, _) = wake(&db, None).await;
-        is_wide.then(|| woken.database.follower().guess_widely());
-        let began = Instant::now();
-        woken.stream().ok("INSERT INTO comments VALUES (210000, '')").await;
-        trips.push(began.elapsed().div_duration_f64(TRIP).round() as u32);
+        let script = format!(
+            "CREATE TABLE tags (name);
+             {} INSERT INTO tags SELECT printf('%050d', i) FROM n;
+             CREATE INDEX by_name ON tags (name)",
+            numbers(3000)
+        );
+        let (db, _) = wake(&TestDb::new(&script).await, None).await;
+        is_wide.then(|| db.database.follower().guess_widely());
+        for number in [500, 2000] {
+            let began = Instant::now();
+            db.stream().ok(&format!("INSERT INTO tags VALUES ('{number:050}')")).await;
+            trips.push(began.elapsed().div_duration_f64(TRIP).round() as u32);
+        }
     }
-    // The index has three levels.
-    assert!(trips[0] > 3 && trips[1] == 3, "{trips:?}");
+    assert_eq!([trips[1], trips[3]], [2, 1]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn guesses_for_other_choices_leave_the_chosen_row_its_allowance() {
-    let script = format!(
+    // A board has 40 cards, and each begins a chain of rows that have a page each.
+    let mut script = format!(
         "CREATE TABLE boards (id INTEGER PRIMARY KEY, team);
-         CREATE TABLE cards (id INTEGER PRIMARY KEY, board, link, pad);
-         CREATE INDEX by_board ON cards (board);
+         CREATE TABLE t0 (board, link, pad);
+         CREATE INDEX by_board ON t0 (board);
          INSERT INTO boards SELECT 1000 + value, 2000 + value / 4 FROM generate_series(0, 39);
-         {0} INSERT INTO cards SELECT 9999 + i, 1000 + i % 40, 19999 + i, zeroblob(3000) FROM n;
-         {1}",
-        numbers(1600),
-        ["a", "b", "c", "d"]
-            .map(|table| format!(
-                "CREATE TABLE {table} (id INTEGER PRIMARY KEY, pad); INSERT INTO {table} SELECT link, pad FROM cards;"
-            ))
-            .concat()
+         {} INSERT INTO t0 SELECT 1000 + i % 40, 10000 + i, zeroblob(3000) FROM n;",
+        numbers(1600)
     );
+    for table in 1..5 {
+        script += &format!(
+            "CREATE TABLE t{table} (id INTEGER PRIMARY KEY, link, pad);
+             INSERT INTO t{table} SELECT link, link + 10000, pad FROM t{};",
+            table - 1
+        );
+    }
     let db = TestDb::new(&script).await;
     // Guesses run ahead of an application that is far away.
     let visit = async |db: &TestDb, team: i64| {
         let boards = ask(db, "SELECT id FROM boards WHERE team = ?", &[team.into()]).await;
         sleep(TRIP * 20).await;
         let began = Instant::now();
-        let links = ask(db, "SELECT link FROM cards WHERE board = ?", &boards[..1]).await;
-        for table in ["a", "b", "c", "d"] {
-            ask(db, &format!("SELECT length(pad) FROM {table} WHERE id IN (...)"), &links).await;
+        let mut links = ask(db, "SELECT link FROM t0 WHERE board = ?", &boards[..1]).await;
+        for table in 1..5 {
+            links = ask(db, &format!("SELECT link FROM t{table} WHERE id IN (...)"), &links).await;
         }
+        assert_eq!(links.len(), 40);
         began.elapsed().div_duration_f64(TRIP).round() as u32
     };
     let (teacher, _) = wake(&db, None).await;
