@@ -172,7 +172,7 @@ impl Bench {
     /// Waits until local nodes have done the upkeep that set-up has left them, which is no part of any baseline.
     async fn until_quiet(&self) -> Result<()> {
         const LOOK_EVERY: Duration = Duration::from_secs(1);
-        const WAIT_MAX: Duration = Duration::from_secs(300);
+        const WAIT_MAX: Duration = Duration::from_secs(120);
         const QUIET_CORES_A_NODE: f64 = 0.05;
         let (nodes, began) = (self.cluster.nodes()?, Instant::now());
         let nodes = Vec::from_iter(nodes.iter().filter(|node| node.role != "store"));
