@@ -237,10 +237,21 @@ mod outlined {
         [0, 1].map(|at| totals()[at] - before[at])
     }
 
-    /// Guesses at a page of a cold database, while the link is full. That ends if a read has to wait for it.
+    /// Has late bodies come until the link is measured as narrow, which goes by the real clock.
+    fn narrow_the_link(shop: &Shop) {
+        const BODY_TIME: std::time::Duration = std::time::Duration::from_millis(300);
+        while !shop.store.is_narrow() {
+            let body = shop.store.join(ReadClass::Demand, DatabaseId(2), &(0..8 << 20));
+            std::thread::sleep(BODY_TIME);
+            body.finish(BODY_TIME, std::time::Duration::ZERO);
+        }
+    }
+
+    /// Guesses at a page of a cold database, while a narrow link is full. That ends if a read has to wait for it.
     async fn guess_on_a_full_link(shop: &Shop, page: PageNo) -> Result<bytes::Bytes, Error> {
         shop.store.evict(ID);
         let view = wake(shop).await.in_class(ReadClass::Speculative);
+        narrow_the_link(shop);
         let others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
         let make_way = async {
             while shop.store.load_now().waiting == 0 {
@@ -361,6 +372,7 @@ mod outlined {
 
         shop.store.evict(ID);
         let view = wake(&shop).await;
+        narrow_the_link(&shop);
         let _others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
         shop.checked(&view, leader).await;
         assert!(has_block(&shop));

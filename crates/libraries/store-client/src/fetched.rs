@@ -9,9 +9,17 @@ use bytes::Bytes;
 pub enum Urgency {
     /// It may be hedged.
     Awaited,
+    /// The same, but its bytes cost more than a connection. So the slower copy is cut off, and not received.
+    AwaitedOnce,
     /// Somebody may come to wait for it. It is sent again only if it seems to have stalled.
     Expected,
     Background,
+}
+
+impl Urgency {
+    pub(crate) fn is_awaited(self) -> bool {
+        matches!(self, Self::Awaited | Self::AwaitedOnce)
+    }
 }
 
 #[derive(Clone, Debug)]

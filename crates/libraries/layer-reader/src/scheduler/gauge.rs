@@ -20,6 +20,8 @@ pub(super) struct Gauge {
     sample: Sample,
     /// Bytes a second, and when the link was last full.
     measure: Option<(f64, Instant)>,
+    /// What the last sample of a full link showed. The better of two counts, so that one stall makes no link narrow.
+    seen_before: f64,
 }
 
 #[derive(Default)]
@@ -52,10 +54,9 @@ impl Gauge {
             std::mem::replace(sample, Sample { began: Some(now), ..Sample::default() });
         let seen = bytes as f64 / time.max(SAMPLE_TIME).as_secs_f64();
         if 2 * late_bytes > bytes {
-            self.measure =
-                Some((self.bytes_per_s(now).map_or(seen, |known| (3.0 * known + seen) / 4.0), now));
-        } else if let Some((known, _)) = &mut self.measure {
-            *known = known.max(seen);
+            self.measure = Some((seen.max(std::mem::replace(&mut self.seen_before, seen)), now));
+        } else if let Some((known, _)) = self.measure.as_mut().filter(|(known, _)| seen > *known) {
+            (*known, self.seen_before) = (seen, seen);
         }
     }
 }

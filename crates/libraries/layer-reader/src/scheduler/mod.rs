@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewell_core::{DatabaseId, ReadClass, TeamId};
-use tidewell_store_client as client;
+use tidewell_store_client::{self as client, Urgency};
 use tokio::sync::oneshot;
 
 use self::fair_queue::{FairQueue, Flow, Line, Number};
@@ -51,6 +51,14 @@ const FLOOD_READS: u64 = 256;
 const SESSION_BYTES: u64 = 128 << 20;
 /// The two more rounds of the store that it takes to read a group's leaves singly.
 const DETOUR_TIME: Duration = Duration::from_millis(350);
+/// Less than a large read takes even on a quick store, so this much of a link's rate can be in flight and not queue.
+const READ_TIME_MIN: Duration = Duration::from_millis(125);
+/// A group of up to this size, as most of an index's are, saves its two rounds cheaply.
+const CHEAP_GROUP_BYTES_MAX: u64 = 256 << 10;
+/// So do a database's first few groups: they are a chain of lookups, and not one of a list's many.
+const CHAIN_BYTES_MAX: u64 = 3 << 20;
+/// A hedge's slower copy of this size costs a full link more than a new connection does.
+const CUT_BYTES_MIN: u64 = 128 << 10;
 
 impl Flow for TeamId {}
 
@@ -96,6 +104,8 @@ struct State {
     waiting_by_tenant: BTreeMap<TeamId, u64>,
     /// The bytes of each database's prefetches that are waiting.
     prefetches: BTreeMap<DatabaseId, u64>,
+    /// The same for its large prefetches, whether they are waiting or in flight.
+    groups_ahead: BTreeMap<DatabaseId, u64>,
     last_number: Number,
     /// The waiting bytes that statements are blocked on.
     blocked_bytes: BTreeMap<TeamId, u64>,
@@ -112,6 +122,7 @@ pub struct Ticket {
     number: Number,
     bytes: u64,
     lane: Lane,
+    has_queued: bool,
     call: Option<oneshot::Receiver<()>>,
 }
 
@@ -128,6 +139,7 @@ impl Scheduler {
                 awaited_bytes: BTreeMap::new(),
                 waiting_by_tenant: BTreeMap::new(),
                 prefetches: BTreeMap::new(),
+                groups_ahead: BTreeMap::new(),
                 last_number: 0,
                 blocked_bytes: BTreeMap::new(),
                 blocked_reads: 0,
@@ -141,6 +153,9 @@ impl Scheduler {
         let bytes = request.bytes + TRANSFER_OVERHEAD_BYTES;
         let (number, lane, call) = self.update(|state| {
             state.last_number += 1;
+            if request.is_large_prefetch() {
+                *state.groups_ahead.entry(request.database).or_default() += request.bytes;
+            }
             let (lane, counted) = (state.lane_of(request), Request { bytes, ..request });
             if state.may_begin(counted, lane) {
                 state.begin(counted, lane);
@@ -150,7 +165,8 @@ impl Scheduler {
             state.enter(state.last_number, counted, lane, caller);
             (state.last_number, lane, Some(call))
         });
-        Ticket { request, joined: Instant::now(), scheduler: self.clone(), number, bytes, lane, call }
+        let (joined, has_queued) = (Instant::now(), call.is_some());
+        Ticket { request, joined, scheduler: self.clone(), number, bytes, lane, has_queued, call }
     }
 
     /// How many more wakes would get their pages in good time: in all, and for each of these tenants.
@@ -181,13 +197,20 @@ impl Scheduler {
         self.0.lock().is_narrow()
     }
 
-    /// Whether a large read of this class would wait long for a narrow link, and small ones wouldn't.
-    pub fn is_crowded(&self, class: ReadClass) -> bool {
+    /// Whether a narrow link has no room for this read of a whole group, so that a few rounds of small ones are better.
+    pub fn is_crowded(&self, Request { class, database, bytes, .. }: Request) -> bool {
         let state = self.0.lock();
+        // The link carries the calm part in about a round.
+        let round = state.window.calm_bytes();
+        let is_cheap = || {
+            bytes <= CHEAP_GROUP_BYTES_MAX
+                || state.groups_ahead.get(&database).unwrap_or(&0) + bytes <= CHAIN_BYTES_MAX
+        };
         match class {
             _ if state.window.is_throttled() || !state.is_narrow() => false,
-            // The link carries the calm part in about a round.
-            ReadClass::Prefetch => state.backlog_bytes() > state.window.calm_bytes() / 2,
+            // Dear groups leave most of a round to cheap ones, which may also queue for half of one.
+            ReadClass::Prefetch if state.window.needed_bytes() > round / 3 && !is_cheap() => true,
+            ReadClass::Prefetch => state.backlog_bytes() > round / 2,
             ReadClass::Speculative => state.window.spare_bytes() == 0,
             ReadClass::LockHolder | ReadClass::Demand | ReadClass::Background => false,
         }
@@ -234,6 +257,15 @@ impl State {
         self.gauge.bytes_per_s(Instant::now()).is_some_and(|bytes_per_s| {
             (SESSION_BYTES + self.backlog_bytes()) as f64 > bytes_per_s * DETOUR_TIME.as_secs_f64()
         })
+    }
+
+    /// How much may be in flight whatever a few late bodies say. On a wide link a session's warm-up goes in one round.
+    fn sure_bytes(&self) -> u64 {
+        match self.gauge.bytes_per_s(Instant::now()) {
+            _ if self.is_narrow() => 0,
+            Some(bytes_per_s) => SESSION_BYTES.min((bytes_per_s * READ_TIME_MIN.as_secs_f64()) as u64),
+            None => SESSION_BYTES,
+        }
     }
 
     /// A store that limits requests makes no read small.
@@ -374,27 +406,34 @@ impl Ticket {
         });
     }
 
-    /// Whether the read may be sent twice. It must have been called.
-    pub fn has_slack(&self) -> bool {
-        let state = self.scheduler.0.lock();
-        if self.lane != Lane::Awaited {
-            return state.window.has_room_for_hedges(self.lane);
+    /// How the read may be sent twice, if at all. It must have been called.
+    pub fn hedging(&self) -> Option<Urgency> {
+        let (state, Request { tenant, bytes, .. }) = (self.scheduler.0.lock(), self.request);
+        let has_slack = state.window.has_room_for_hedges(self.lane)
+            || self.lane == Lane::Awaited && state.asks_for_little(tenant, 0);
+        // A copy that is cut off needs no room. But it gains nothing where reads wait for the link and not for the store.
+        let keeps_up = self.request.is_large_prefetch() && !self.has_queued && !state.window.is_throttled();
+        if bytes >= CUT_BYTES_MIN && (state.window.spare_bytes() == 0 || state.is_narrow()) {
+            return (has_slack || keeps_up).then_some(Urgency::AwaitedOnce);
         }
-        state.window.has_room_for_hedges(self.lane) || state.asks_for_little(self.request.tenant, 0)
+        has_slack.then_some(Urgency::Awaited)
     }
 
     /// Ends a transfer whose body took this long, while tasks wait `lateness` for a core.
     pub fn finish(self, body_time: Duration, lateness: Duration) {
-        let (state, bytes) = (&mut *self.scheduler.0.lock(), self.request.bytes);
-        state.window.note(self.bytes, body_time, lateness);
-        let now = Instant::now();
+        let (state, bytes, now) = (&mut *self.scheduler.0.lock(), self.request.bytes, Instant::now());
         state.gauge.note(bytes, now - body_time..now, window::has_queued(bytes, body_time, lateness));
+        state.window.sure_bytes = state.sure_bytes();
+        state.window.note(self.bytes, body_time, lateness);
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.scheduler.update(|state| {
+            if self.request.is_large_prefetch() {
+                take_off(&mut state.groups_ahead, self.request.database, self.request.bytes);
+            }
             if state.leave(self.number).is_none() {
                 state.window.end(self.lane, self.bytes);
                 if self.lane == Lane::Awaited {

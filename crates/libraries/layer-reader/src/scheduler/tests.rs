@@ -6,6 +6,8 @@ use crate::budget::Budget;
 use crate::scheduler::{Request, Scheduler, Ticket};
 
 const WINDOW_BYTES: u64 = 4 << 20;
+/// An index's.
+const GROUP_BYTES: u64 = 150_000;
 const QUIET: u32 = 1;
 const NOISY: u32 = 2;
 
@@ -47,6 +49,10 @@ fn full_ahead() -> (Arc<Scheduler>, Ticket, Ticket) {
 
 fn is_called(ticket: &mut Ticket) -> bool {
     ticket.called().now_or_never().is_some()
+}
+
+fn is_crowded(scheduler: &Scheduler, class: ReadClass, database: u128, bytes: u64) -> bool {
+    scheduler.is_crowded(request(QUIET, class, database, bytes))
 }
 
 /// Lets transfers finish one by one, and gives their labels in the order in which they ran.
@@ -128,10 +134,13 @@ fn no_backlog_of_prefetches_or_guesses_delays_an_awaited_read_or_a_leaf_or_their
     assert!(!backlog.iter_mut().any(is_called));
     for (class, bytes) in [(ReadClass::Demand, 1 << 18), (ReadClass::Speculative, 36 << 10)] {
         for mut read in [QUIET, NOISY, 7].map(|tenant| join(tenant, class, bytes)) {
-            assert!(is_called(&mut read) && read.has_slack());
+            assert!(is_called(&mut read) && read.hedging().is_some());
         }
     }
-    assert!(ahead(QUIET, ReadClass::Demand).has_slack(), "though its own database's prefetches are queued");
+    assert!(
+        ahead(QUIET, ReadClass::Demand).hedging().is_some(),
+        "though its own database's prefetches are queued"
+    );
 }
 
 /// Shows the gauge a second in which bodies end evenly, and share a link of this rate.
@@ -166,7 +175,8 @@ fn a_measure_leaves_out_pauses_and_yields_to_proof_of_more_and_lapses() {
     assert_eq!(mb_per_s_after(&[(5, 20, 70), (20, 0, 125), (25, 5000, 5125)], true), Some(200.0));
     assert_eq!(mb_per_s_after(&[(10, 6000, 6250)], false), Some(200.0));
     assert_eq!(mb_per_s_after(&[(250, 7000, 7250)], false), Some(1000.0));
-    assert_eq!(mb_per_s_after(&[(1, 8000, 9000)], true), Some(750.0), "one stall doesn't make it narrow");
+    assert_eq!(mb_per_s_after(&[(1, 8000, 9000)], true), Some(1000.0), "one stall doesn't make it narrow");
+    assert_eq!(mb_per_s_after(&[(50, 9000, 9250)], true), Some(200.0));
     assert_eq!(mb_per_s_after(&[(1, 70_000, 70_010)], false), None);
 }
 
@@ -174,7 +184,10 @@ fn a_measure_leaves_out_pauses_and_yields_to_proof_of_more_and_lapses() {
 fn a_wide_link_is_crowded_only_behind_a_backlog_that_outlasts_two_rounds() {
     let scheduler = scheduler(256 << 20);
     let join = |class, database| scheduler.join(request(QUIET, class, database, 16 << 20));
-    let crowded = || [ReadClass::Prefetch, ReadClass::Speculative].map(|class| scheduler.is_crowded(class));
+    let crowded = || {
+        [ReadClass::Prefetch, ReadClass::Speculative]
+            .map(|class| is_crowded(&scheduler, class, 0, GROUP_BYTES))
+    };
     let _some = Vec::from_iter((0..10).map(|database| join(ReadClass::Prefetch, database)));
     assert_eq!((scheduler.spare_bytes(), crowded()), (0, [false; 2]), "nothing has been measured");
     carry(&scheduler, 1000, 100, 0);
@@ -188,15 +201,61 @@ fn a_narrow_link_is_crowded_for_prefetches_only_by_the_backlogs_of_several_datab
     let classes = [ReadClass::Demand, ReadClass::Prefetch, ReadClass::Speculative, ReadClass::Background];
     let (idle, (scheduler, _filler, _gate)) = (scheduler(WINDOW_BYTES), full_ahead());
     [&idle, &scheduler].into_iter().for_each(|it| carry(it, 20, 200, 0));
-    assert_eq!(classes.map(|class| idle.is_crowded(class)), [false; 4]);
+    assert_eq!(classes.map(|class| is_crowded(&idle, class, 0, GROUP_BYTES)), [false; 4]);
     let join = |database, bytes| scheduler.join(request(QUIET, ReadClass::Prefetch, database, bytes));
-    let crowded = || classes.map(|class| scheduler.is_crowded(class));
+    let crowded = || classes.map(|class| is_crowded(&scheduler, class, 0, GROUP_BYTES));
     let _scan = [join(1, 100 * WINDOW_BYTES), join(2, WINDOW_BYTES / 8)];
     assert_eq!(crowded(), [false, false, true, false]);
     let more = join(2, WINDOW_BYTES / 8);
     assert_eq!(crowded(), [false, true, true, false]);
     drop(more);
-    assert!(!scheduler.is_crowded(ReadClass::Prefetch));
+    assert!(!is_crowded(&scheduler, ReadClass::Prefetch, 0, GROUP_BYTES));
+}
+
+#[test]
+fn a_busy_narrow_link_keeps_whole_reads_for_small_groups_and_for_chains_of_lookups() {
+    let scheduler = scheduler(32 << 20);
+    carry(&scheduler, 200, 100, 0);
+    let crowded = || {
+        [(1, 1 << 20), (1, GROUP_BYTES), (2, 1 << 20)]
+            .map(|(database, bytes)| is_crowded(&scheduler, ReadClass::Prefetch, database, bytes))
+    };
+    let list = |rows| (0..rows).map(|_| scheduler.join(request(QUIET, ReadClass::Prefetch, 1, 1 << 20)));
+    let mut reads = Vec::from_iter(list(10));
+    assert_eq!(crowded(), [false; 3]);
+    reads.extend(list(15));
+    assert_eq!(crowded(), [true, false, false]);
+    drop(reads);
+    assert!(scheduler.0.lock().groups_ahead.is_empty());
+}
+
+#[test]
+fn a_full_link_cuts_off_large_second_copies_and_hedges_the_prefetches_that_have_not_queued() {
+    let scheduler = scheduler(WINDOW_BYTES);
+    let join = |class, bytes| scheduler.join(request(QUIET, class, 1, bytes));
+    assert_eq!(join(ReadClass::Demand, 1 << 18).hedging(), Some(Urgency::Awaited));
+    let (first, last) =
+        (join(ReadClass::Prefetch, WINDOW_BYTES / 4), join(ReadClass::Prefetch, WINDOW_BYTES));
+    let mut queued = join(ReadClass::Prefetch, WINDOW_BYTES);
+    let [leaf, group] = [36 << 10, 1 << 18].map(|bytes| join(ReadClass::Demand, bytes).hedging());
+    assert_eq!((leaf, group), (Some(Urgency::Awaited), Some(Urgency::AwaitedOnce)));
+    assert_eq!(last.hedging(), Some(Urgency::AwaitedOnce));
+    drop((first, last));
+    assert!(is_called(&mut queued) && queued.hedging().is_none());
+}
+
+#[test]
+fn a_few_late_bodies_take_no_room_from_warm_ups_unless_the_link_is_narrow_or_tasks_are_late() {
+    let spare_mib = |(mb_per_s, lateness_ms)| {
+        let scheduler = scheduler(256 << 20);
+        carry(&scheduler, mb_per_s, 100, 0);
+        for _ in 0..3 {
+            let read = scheduler.join(request(QUIET, ReadClass::Demand, 1, GROUP_BYTES));
+            read.finish(Duration::from_millis(40), Duration::from_millis(lateness_ms));
+        }
+        scheduler.spare_bytes() >> 20
+    };
+    assert_eq!([(0, 0), (1000, 0), (200, 0), (1000, 30)].map(spare_mib), [64, 64, 8, 8]);
 }
 
 #[test]
@@ -224,10 +283,10 @@ fn a_team_that_asks_for_little_passes_a_few_that_fill_the_window_and_keeps_its_h
     assert_eq!(quiet.each_mut().map(is_called), [true, true, true, false]);
     let [first, second, third, _] = quiet;
     drop((second, third));
-    assert!(!floods[0].has_slack());
+    assert!(floods[0].hedging().is_none());
     drop(first);
     let mut alone = join(7);
-    assert!(is_called(&mut alone) && alone.has_slack());
+    assert!(is_called(&mut alone) && alone.hedging().is_some());
 }
 
 #[test]
@@ -237,7 +296,7 @@ fn speculation_takes_only_what_is_spare_and_holds_nobody_up() {
     let mut guesses = [(); 4].map(|()| join(ReadClass::Speculative, WINDOW_BYTES / 2));
     assert_eq!(guesses.each_mut().map(is_called), [true, true, false, false]);
     let mut needed = join(ReadClass::Demand, WINDOW_BYTES / 2);
-    assert!(is_called(&mut needed) && needed.has_slack());
+    assert!(is_called(&mut needed) && needed.hedging().is_some());
 
     let [first, second, mut promoted, mut last] = guesses;
     drop((first, second));
@@ -255,10 +314,10 @@ fn a_shortage_of_memory_stops_hedges_and_speculation_before_reads() {
     let (scheduler, mut records) = (Scheduler::new(&budget, || None), budget.share());
     let join = |bytes| scheduler.join(request(QUIET, ReadClass::Demand, 1, bytes));
     let first = join(WINDOW_BYTES / 8);
-    assert!(first.has_slack() && scheduler.spare_bytes() > 0);
+    assert!(first.hedging().is_some() && scheduler.spare_bytes() > 0);
     records.set(WINDOW_BYTES * 6);
     let _second = join(WINDOW_BYTES / 4);
-    assert!(!first.has_slack() && scheduler.spare_bytes() == 0);
+    assert!(first.hedging().is_none() && scheduler.spare_bytes() == 0);
     let _more = [(); 2].map(|()| join(WINDOW_BYTES / 4));
     assert_eq!((scheduler.load().window_bytes, scheduler.load().waiting), (WINDOW_BYTES / 2, 1));
 }

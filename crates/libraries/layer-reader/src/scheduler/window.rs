@@ -50,6 +50,12 @@ pub struct Request {
     pub bytes: u64,
 }
 
+impl Request {
+    pub(super) fn is_large_prefetch(self) -> bool {
+        self.class == ReadClass::Prefetch && Lane::of(self) == Lane::Ahead
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lane {
     /// A statement is blocked on it.
@@ -91,6 +97,8 @@ pub(super) struct Window {
     /// How many more reads may start, while the store throttles.
     places: Option<u64>,
     pub may_stretch: bool,
+    /// The link's part in shrinking the calm part ends here.
+    pub sure_bytes: u64,
 }
 
 impl Window {
@@ -105,6 +113,7 @@ impl Window {
             lanes: Default::default(),
             places: None,
             may_stretch: true,
+            sure_bytes: 0,
         }
     }
 
@@ -128,7 +137,7 @@ impl Window {
         self.lanes[lane as usize]
     }
 
-    fn needed_bytes(&self) -> u64 {
+    pub fn needed_bytes(&self) -> u64 {
         self.bytes_in(Lane::Awaited) + self.bytes_in(Lane::Ahead)
     }
 
@@ -229,6 +238,7 @@ impl Window {
             CALM_DELAY_TARGET,
             COPIES * in_flight,
         );
-        self.calm_bytes = calm.clamp(self.link_bytes / CALM_PARTS_MAX, self.link_bytes);
+        let sure_bytes = if lateness > CALM_DELAY_TARGET { 0 } else { self.sure_bytes };
+        self.calm_bytes = calm.max(sure_bytes).clamp(self.link_bytes / CALM_PARTS_MAX, self.link_bytes);
     }
 }

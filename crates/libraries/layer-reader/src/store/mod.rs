@@ -386,7 +386,8 @@ impl Store {
 
     /// Whether a few rounds of small reads would get this handle a page sooner than one read of its whole group.
     pub(crate) fn is_crowded(&self) -> bool {
-        self.shared.scheduler.is_crowded(self.class)
+        let (tenant, class) = (self.tenant, self.class);
+        self.shared.scheduler.is_crowded(Request { tenant, class, database: DatabaseId(0), bytes: 0 })
     }
 
     pub fn work_bytes(&self) -> u64 {
@@ -504,7 +505,7 @@ impl Store {
         let urgency = match class {
             ReadClass::Background => Urgency::Background,
             _ if !self.hedges => Urgency::Background,
-            _ if ticket.has_slack() => Urgency::Awaited,
+            _ if let Some(hedging) = ticket.hedging() => hedging,
             ReadClass::Speculative => Urgency::Expected,
             _ => Urgency::Background,
         };

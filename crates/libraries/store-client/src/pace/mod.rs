@@ -90,8 +90,10 @@ impl Pace {
         match urgency {
             Urgency::Background => None,
             _ if self.is_store_strained() => None,
-            Urgency::Awaited if !self.congestion.is_short_of_cores() => self.latencies.timing().hedge,
-            Urgency::Awaited | Urgency::Expected => self.latencies.timing().stalled,
+            _ if urgency.is_awaited() && !self.congestion.is_short_of_cores() => {
+                self.latencies.timing().hedge
+            }
+            _ => self.latencies.timing().stalled,
         }
     }
 

@@ -82,7 +82,7 @@ pub(crate) async fn read(
         // The race's loser may still be in flight.
         read.urgency = Urgency::Background;
     }
-    if urgency == Urgency::Awaited {
+    if urgency.is_awaited() {
         pace.congestion.note_body(body_time, bytes.len());
     }
     pace.counters.bytes_read.fetch_add(bytes.len() as u64, Relaxed);
@@ -178,7 +178,9 @@ impl<S: Source> Read<'_, S> {
             };
             match outcome {
                 Ok(body) => {
-                    tokio::spawn(older.and_then(|loser| loser.discard().map(Ok)));
+                    if self.urgency != Urgency::AwaitedOnce {
+                        tokio::spawn(older.and_then(|loser| loser.discard().map(Ok)));
+                    }
                     return Ok(Some(body));
                 }
                 Err(fault) => self.tries.failed(fault)?,

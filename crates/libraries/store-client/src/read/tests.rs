@@ -23,6 +23,7 @@ struct Answer {
     range: Range<u64>,
     breaks_after: u64,
     takes: Duration,
+    discarded: Arc<AtomicU64>,
 }
 
 #[async_trait]
@@ -35,7 +36,9 @@ impl Body for Answer {
         if self.range.end - self.range.start > self.breaks_after { Err(failure()) } else { Ok(()) }
     }
 
-    async fn discard(self: Box<Self>) {}
+    async fn discard(self: Box<Self>) {
+        self.discarded.fetch_add(1, Relaxed);
+    }
 }
 
 fn failure() -> Fault {
@@ -52,6 +55,8 @@ struct Store {
     body_time: Duration,
     /// So many of the first bodies never arrive.
     stuck_bodies: AtomicU64,
+    /// Bodies that were received only to keep their connections.
+    discarded: Arc<AtomicU64>,
 }
 
 impl Store {
@@ -63,6 +68,7 @@ impl Store {
             breaks_after: LENGTH,
             body_time: Duration::ZERO,
             stuck_bodies: 0.into(),
+            discarded: Arc::default(),
         }
     }
 
@@ -87,7 +93,8 @@ impl Store {
             );
             let is_stuck = self.stuck_bodies.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
             let takes = if is_stuck { ms(100_000) } else { self.body_time };
-            let answer = Answer { range: range.unwrap(), breaks_after: self.breaks_after, takes };
+            let (range, discarded) = (range.unwrap(), self.discarded.clone());
+            let answer = Answer { range, breaks_after: self.breaks_after, takes, discarded };
             let request = async move {
                 let _copy = copies.try_acquire().expect("at most two copies are in flight");
                 tokio::time::timeout(patience, sleep(latency)).await.or(Err(Fault::Silent))?;
@@ -127,6 +134,18 @@ fn flat(rng: &mut StdRng) -> (Duration, Option<Fault>) {
 fn skewed(rng: &mut StdRng) -> (Duration, Option<Fault>) {
     let stall = if rng.random_bool(0.005) { 3000.0 } else { 0.0 };
     (ms((12.0 - 25.0 * rng.random::<f64>().ln() + stall) as u64), None)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_cut_off_costs_no_bytes_and_the_read_is_as_quick() {
+    let series = async |urgency| {
+        let store = Store::new(flat);
+        let (requests, times) = store.series(1000, urgency).await;
+        assert!((2.0..2.05).contains(&requests) && times[500] < ms(135), "{requests} {:?}", times[500]);
+        store.discarded.load(Relaxed)
+    };
+    assert!(series(Urgency::Awaited).await > 950);
+    assert_eq!(series(Urgency::AwaitedOnce).await, 0);
 }
 
 #[tokio::test(start_paused = true)]
