@@ -23,6 +23,8 @@ const MAP_PARTS: u64 = 4;
 const MAP_BYTES_USUALLY: u64 = 2 << 10;
 /// One part in this many is kept free of spent entries, since each shard evicts by itself.
 const FREE_PARTS: u64 = 8;
+/// That part has room for smaller entries than this, until a larger one comes.
+const SMALL_BYTES_MAX: u64 = 32 << 10;
 /// The latest spent entries keep one part in this many, for reads that were on their way.
 const SPENT_PARTS: u64 = 16;
 
@@ -187,32 +189,43 @@ impl Cache {
     }
 
     pub fn insert<T: Cached>(&self, key: Key, value: Arc<T>) {
-        self.drop_spent();
+        if value.bytes() as u64 > SMALL_BYTES_MAX {
+            self.drop_spent();
+        }
         self.holding::<T>().insert(key.of::<T>(), weighed(value));
         if T::is_map() {
             self.fit_entries();
         }
     }
 
-    /// The entry has served its purpose, so it is the first to go when room is short.
-    pub fn spend<T: Cached>(&self, key: Key, bytes: u64) {
+    /// These entries, each with its size, have served their purpose. So they are the first to go when room is short.
+    pub fn spend<T: Cached>(&self, entries: impl IntoIterator<Item = (Key, u64)>) {
         {
             let (spent, all_bytes) = &mut *self.spent.lock();
-            spent.push_back((key.of::<T>(), bytes + ENTRY_OVERHEAD_BYTES));
-            *all_bytes += bytes + ENTRY_OVERHEAD_BYTES;
+            for (key, bytes) in entries {
+                spent.push_back((key.of::<T>(), bytes + ENTRY_OVERHEAD_BYTES));
+                *all_bytes += bytes + ENTRY_OVERHEAD_BYTES;
+            }
         }
         self.drop_spent();
     }
 
     fn drop_spent(&self) {
         let capacity = self.capacity();
-        let next = || {
-            let (spent, all_bytes) = &mut *self.spent.lock();
-            let is_short = || self.bytes() > capacity - capacity / FREE_PARTS;
-            (*all_bytes > capacity || *all_bytes > capacity / SPENT_PARTS && is_short()).then_some(())?;
-            spent.pop_front().inspect(|(_, bytes)| *all_bytes -= bytes)
+        let Some(spent_bytes) =
+            self.spent.try_lock().map(|it| it.1).filter(|&it| it > capacity / SPENT_PARTS)
+        else {
+            return;
         };
-        std::iter::from_fn(next).for_each(|(key, _)| _ = self.entries.remove(&key));
+        let excess = self.bytes().saturating_sub(capacity - capacity / FREE_PARTS);
+        let left_max = spent_bytes.saturating_sub(excess).clamp(capacity / SPENT_PARTS, capacity);
+        let dropped = {
+            let (spent, all_bytes) = &mut *self.spent.lock();
+            let next =
+                || spent.pop_front_if(|_| *all_bytes > left_max).inspect(|(_, bytes)| *all_bytes -= bytes);
+            Vec::from_iter(std::iter::from_fn(next))
+        };
+        dropped.into_iter().for_each(|(key, _)| _ = self.entries.remove(&key));
     }
 
     pub fn remove<T: Cached>(&self, key: Key) {
@@ -306,6 +319,20 @@ mod tests {
         assert!((0..100).all(|offset| cache.has::<Map>(key(offset))) && cache.bytes() <= 1 << 20);
         cache.evict(DatabaseId(1));
         assert_eq!(cache.bytes(), 0);
+    }
+
+    #[test]
+    fn spent_entries_go_before_older_ones_but_for_the_latest() {
+        let (cache, object) = (Cache::new(4 << 20), ObjectId::new(Generation(0)));
+        let key = |offset| Key { database: DatabaseId(1), object, offset };
+        for offset in 0..1000 {
+            cache.insert(key(offset), Arc::new(StoredChunk(Bytes::from(vec![0; 50_000]))));
+            if offset % 20 > 0 {
+                cache.get::<StoredChunk>(key(offset));
+                cache.spend::<StoredChunk>([(key(offset), 50_000)]);
+            }
+        }
+        assert!((0..1000).step_by(20).chain(996..1000).all(|offset| cache.has::<StoredChunk>(key(offset))));
     }
 
     #[test]

@@ -57,14 +57,14 @@ impl Opened {
             None => false,
         };
         if is_kept {
-            spend(store, *database, block);
+            spend(store, *database, &self.blocks);
         }
         is_kept
     }
 }
 
-fn spend(store: &Store, database: DatabaseId, block: Extent) {
-    store.cache().spend::<Block>(block.cache_key(database), block.length.into());
+fn spend(store: &Store, database: DatabaseId, blocks: &[Extent]) {
+    store.cache().spend::<Block>(blocks.iter().map(|block| (block.cache_key(database), block.length.into())));
 }
 
 impl View {
@@ -141,7 +141,8 @@ impl View {
         let mut bundles =
             self.bundle(&store.keeping_nothing(), batch.iter().filter(|it| it.blocks.len() == 1));
         let unkept = Vec::from_iter(batch.iter().map(|it| Some(bundles.get(&it.bottom()?)?.sealed.clone())));
-        bundles.extend(self.bundle(store, batch.iter().filter(|it| it.blocks.len() > 1)));
+        // Upper blocks are so short that the link would seem to have room for two requests for each.
+        bundles.extend(self.bundle(&store.unhedged(), batch.iter().filter(|it| it.blocks.len() > 1)));
         self.load_from(bundles, batch).await;
         let opened = |(siblings, unkept): (&Siblings, Option<Arc<OnceLock<Bytes>>>)| {
             let (blocks, unkept) = (siblings.blocks.clone(), unkept.and_then(|it| it.get().cloned()));
@@ -184,6 +185,6 @@ impl View {
 
     /// Their reader has them now. So a cache that is short of room drops their group, and keeps one that is still to be read.
     pub fn release(&self, siblings: Siblings) {
-        siblings.blocks.into_iter().for_each(|block| spend(&self.reader.store, self.reader.database, block));
+        spend(&self.reader.store, self.reader.database, &siblings.blocks);
     }
 }

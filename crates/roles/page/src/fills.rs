@@ -92,11 +92,15 @@ impl Fill {
         let lengths = Vec::from_iter(batch.iter().flat_map(Siblings::block_lengths));
         let (open, lengths) = (database.open_groups.get_or_init(Arc::default), || lengths.iter().copied());
         let _room = if self.opens_groups {
-            let mut lasting = open.room.get_or_init(|| server.open_room.clone()).take(lengths).await;
+            // The room is for a cache of full size.
+            let squeeze = (server.options.cache_mb << 20) as f64 / server.store.cache().capacity() as f64;
+            let charge = |length| (f64::from(length) * squeeze) as u32;
+            let lasting = open.room.get_or_init(|| server.open_room.clone());
+            let mut lasting = lasting.take(|| lengths().map(charge)).await;
             let room =
                 database.group_room.get_or_init(|| server.group_room.clone().into()).take(lengths).await;
             for (group, siblings) in view.open_siblings(&mut batch).await.into_iter().zip(&batch) {
-                let bytes = siblings.block_lengths().sum::<u32>() as usize;
+                let bytes = siblings.block_lengths().map(|length| charge(length) as usize).sum();
                 if let Some(bottom) = siblings.bottom() {
                     open.hold(bottom, group, lasting.as_mut().and_then(|room| room.split(bytes)));
                 }

@@ -61,9 +61,9 @@ impl Options {
         self.budget_bytes().max(BUDGET_BYTES_MIN) / 6
     }
 
-    /// For the groups that cold writers have opened. Nearly half of them are still on their way, and the cache has the rest.
+    /// For the groups that cold writers have opened. A third of them are still on their way, and the cache has the rest.
     pub(crate) fn open_bytes(&self) -> u64 {
-        (self.cache_mb << 20) / 2
+        (self.cache_mb << 20) / 8 * 5
     }
 
     fn spare_bytes(&self) -> u64 {

@@ -411,12 +411,17 @@ impl Link {
             return false;
         }
         state.sent += u64::from(header.kind != Kind::Reply && header.method != Ping::METHOD);
+        let length = payload.len();
         state.outbox.push(header, flow, &mut payload);
         let overfull = state.outbox.is_overfull();
         let is_held = self.0.gathers.load(Relaxed) && self.hold(&mut state, header.kind, leisure);
         let scheduled = is_held || std::mem::replace(&mut state.scheduled, true);
         drop(state);
         payload.clear();
+        // The outbox has taken a long reply. The next is likely to be as long, and growing to that would copy it once more.
+        if header.kind == Kind::Reply && length <= PIECE_BYTES {
+            payload.reserve(length);
+        }
         SCRATCH.set(payload);
         if overfull {
             self.close(&io::Error::other("the peer has stopped reading"));

@@ -27,7 +27,7 @@ const WINDOW: Duration = Duration::from_secs(10);
 const GATHERING_BYTES_MAX: usize = 64 << 20;
 /// Of one database's requests that have many leaves on its shelf.
 pub const RECALLS_AT_ONCE: usize = 2;
-const MANY_LEAVES: usize = 32;
+pub(super) const MANY_LEAVES: usize = 32;
 /// Such a request waits while this many writers are in line, but not for a long transaction.
 const WAITERS_MAX: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(2);

@@ -7,22 +7,28 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewell_core::PageNo;
 use tidewell_engine::Leaf;
 use tidewell_layer_reader::GroupRoom;
 use tidewell_sqlite_file::Interior;
+use tokio::time::sleep;
 
 use super::Pages;
 use super::fetching::{Fetching, Version};
 use super::fill::interior;
-use super::gather::lists;
+use super::gather::{MANY_LEAVES, lists};
 use super::versions::Versions;
 
 /// In pages' bytes, of which a group stores about half. It keeps a store of 1 GB/s busy.
 pub const OPENING_BYTES_MAX: u64 = 1 << 30;
 /// For one call.
 const BATCH_BYTES: u32 = 24 << 20;
+/// A backlog's requests come together, and the first one's groups alone would lie far apart. So a new line of many pages
+/// waits while it grows.
+const PAUSE: Duration = Duration::from_millis(10);
+const PAUSES_MAX: u32 = 10;
 const LINE_MAX: usize = 1 << 15;
 
 /// A page's parent, which child of that it is, and the page.
@@ -124,6 +130,14 @@ impl Pages {
     }
 
     async fn serve_line(self: Arc<Self>, room: Arc<GroupRoom>) {
+        let mut count = MANY_LEAVES;
+        for _ in 0..PAUSES_MAX {
+            let earlier = std::mem::replace(&mut count, self.fill.lock().line.waiting.len());
+            if count <= earlier {
+                break;
+            }
+            sleep(PAUSE).await;
+        }
         loop {
             let mut taken = room.take(|| [BATCH_BYTES].into_iter()).await.expect("a batch takes room");
             self.go_on_missing();
