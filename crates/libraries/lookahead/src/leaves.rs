@@ -126,10 +126,10 @@ impl Leaves {
         };
         let (writes, is_all) = listed.unwrap_or_default();
         let rows = writes.iter().map(Write::row_count).sum::<usize>();
-        // Otherwise the reads between two writes would use the wariness up.
-        if rows > 0 || !keeps_missing {
+        // The reads between two writes mustn't use the wariness up. Nor must a backlog, whose first misses have yet to come.
+        scopeguard::defer!(if rows > 0 || !keeps_missing {
             database.budget().wary_requests.update(Relaxed, Relaxed, |left| left.saturating_sub(1));
-        }
+        });
         if rows == 0 || rows < ROWS_MIN && !keeps_missing {
             return false;
         }
