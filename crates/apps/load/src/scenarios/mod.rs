@@ -173,7 +173,7 @@ impl Bench {
     async fn until_quiet(&self) -> Result<()> {
         const LOOK_EVERY: Duration = Duration::from_secs(1);
         const WAIT_MAX: Duration = Duration::from_secs(120);
-        const QUIET_CORES_A_NODE: f64 = 0.05;
+        const QUIET_CORES_A_NODE: f64 = 0.1;
         let (nodes, began) = (self.cluster.nodes()?, Instant::now());
         let nodes = Vec::from_iter(nodes.iter().filter(|node| node.role != "store"));
         let cpu_s = || nodes.iter().map(|node| usage::cpu_s(node.pid));

@@ -176,9 +176,10 @@ pub async fn run(options: &Options, bench: &Bench) -> Result<()> {
         let bytes = mb * bench.page_servers().await?.len() as u64 * 1_000_000;
         _link = Some(bench.cluster.store.with_faults(serde_json::json!({"get_bytes_per_s": bytes})).await?);
     }
-    let writers = Crowd::create(bench, shard.share(options.writers), 1000, Work::Update).await?;
+    // Before the writers wake, since they would be suspended during a long wait.
     bench.meet().await?;
     bench.until_quiet().await?;
+    let writers = Crowd::create(bench, shard.share(options.writers), 1000, Work::Update).await?;
     bench.meet().await?;
 
     // What the writers cost alone is taken off the storm's CPU.

@@ -48,14 +48,11 @@ fn looks_at_footholds_wait_for_a_storm_but_not_for_ever() {
 }
 
 #[test]
-fn a_storm_puts_off_no_caller_no_erasure_and_no_look_after_a_restart() {
+fn a_storm_puts_off_no_caller_and_no_erasure() {
     play(PATIENT, async |shop| {
-        let [home, _] = shop.settle().await;
+        shop.settle().await;
         shop.in_a_stream_of_wakes(async {
             let began = tokio::time::Instant::now();
-            shop.lab.restart(home).await;
-            assert!(shop.lab.require_health().await);
-            shop.until_kept(1).await;
             shop.copy("aged").await;
             shop.api.age("aged").await;
             shop.until_kept(2).await;

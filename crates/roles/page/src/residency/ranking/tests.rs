@@ -124,6 +124,16 @@ fn footholds_come_before_residents_and_all_shrink_alike_on_a_short_disk() {
 }
 
 #[test]
+fn a_step_of_shrinking_brings_looks_only_at_the_footholds_that_it_changes() {
+    let mut ranking = Ranking::default();
+    for (id, wanted) in [(1, 900), (2, 10)] {
+        ranking.add(id, 0.0, 0).foothold = Foothold { claim: 900, is_second: false, wanted };
+    }
+    assert_eq!(ranking.choose(DISK, Timestamp(1000)).changed, [DatabaseId(1)]);
+    assert_eq!(ranking.choose(DISK, Timestamp(1000)).changed, []);
+}
+
+#[test]
 fn wakes_count_from_the_first_session_on_and_never_at_a_second_home() {
     let mut row = Row::new(DatabaseId(1), "a".into());
     let (mut home, mut second) = (Standing::new(&row, 1), Standing::new(&row, 1));
