@@ -101,6 +101,13 @@ impl View {
         self
     }
 
+    /// The same view, for a reader that will want many leaves of each group.
+    #[must_use]
+    pub fn reading_in_bulk(mut self) -> Self {
+        self.reader.store = self.reader.store.reading_in_bulk();
+        self
+    }
+
     /// The same view, whose reads wait for room for their blocks.
     #[must_use]
     pub fn holding_groups_in(mut self, room: Arc<GroupRoom>) -> Self {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewell_core::{PageNo, Position, ReadClass};
-use tidewell_layer_reader::{GroupRoom, View};
+use tidewell_layer_reader::View;
 use tidewell_net::Replies;
 use tidewell_node::metrics::Gauge;
 use tidewell_wire::page::{PageError, Pages, ReadPages};
@@ -27,6 +27,8 @@ const UNDER_WAY_MAX: usize = 1024;
 const BUDGET_BYTES_A_PAGE: u64 = 120 << 10;
 /// Each page may also hold a group, of up to a few MB. So beyond a few pages, a database's prefetches wait for room.
 const BUDGET_BYTES_AN_UNCOUNTED_PAGE: u64 = 15 << 20;
+/// A session's scouts and guesses have fewer pages than this under way, and ask for them a few at a time.
+const SESSION_PAGES_MAX: usize = 640;
 
 /// Counts a page for as long as it is being read.
 struct UnderWay<'a>(&'a Gauge);
@@ -88,6 +90,12 @@ async fn serve_each(
     let uncounted_max = (server.options.budget_bytes() / BUDGET_BYTES_AN_UNCOUNTED_PAGE) as usize;
     let group_room = (prefetched > 0 && earlier + prefetched > uncounted_max)
         .then(|| database.group_room.get_or_init(|| server.group_room.clone().into()));
+    let is_bulk = prefetched > uncounted_max || earlier > SESSION_PAGES_MAX || database.is_being_filled();
+    let manner = |view: View| {
+        let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
+        let view = if let Some(room) = group_room { view.holding_groups_in(Arc::clone(room)) } else { view };
+        if is_bulk { view.reading_in_bulk() } else { view }.in_class(request.class)
+    };
     let all_under_way_max = (server.options.budget_bytes() / BUDGET_BYTES_A_PAGE) as i64;
     let all_under_way = server.metrics.pages_under_way.inner();
     let pages_a_reply = REPLY_BYTES_MAX / database.row().page_size.bytes();
@@ -111,7 +119,7 @@ async fn serve_each(
                     && under_way.len() < room
                     && let Some(&(page, position)) = wanted.next()
                 {
-                    under_way.push(read(server, database, request, (&latest, group_room), (page, position)));
+                    under_way.push(read(server, database, request, (&latest, &manner), (page, position)));
                 } else if next.is_pending() && pages.is_empty() {
                     return Poll::Pending;
                 } else {
@@ -141,7 +149,7 @@ async fn read(
     server: &Arc<Server>,
     database: &Database,
     request: &ReadPages,
-    (latest, group_room): (&Mutex<Option<Arc<View>>>, Option<&Arc<GroupRoom>>),
+    (latest, manner): (&Mutex<Option<Arc<View>>>, &impl Fn(View) -> View),
     (page, position): (PageNo, Position),
 ) -> Result<(PageNo, Position, Bytes), PageError> {
     server.metrics.pages_under_way.inc();
@@ -154,9 +162,7 @@ async fn read(
         return Ok((page, position, image));
     }
     let image = |view: View| async move {
-        let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
-        let view = if let Some(room) = group_room { view.holding_groups_in(room.clone()) } else { view };
-        let view = latest.lock().insert(Arc::new(view.in_class(request.class))).clone();
+        let view = latest.lock().insert(Arc::new(manner(view))).clone();
         view.read(page).await
     };
     Ok((page, position, Box::pin(with_view(server, database, positions, image)).await?))

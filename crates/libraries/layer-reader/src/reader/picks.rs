@@ -53,12 +53,13 @@ impl Reader {
     /// On a full link, a read that is made ahead fetches the map of its group's bottom block in place of the block.
     ///
     /// A read that a statement is blocked on doesn't wait for that, since it passes the queue and needs only one round.
-    /// Nor does one of a large prefetch, whose database will want the whole group, and would pay a request for each leaf.
+    /// Nor does one that is made in bulk.
     async fn map_if_crowded(&self, group: GroupKey, page: PageNo) -> Option<Arc<Mapped>> {
         let (store, bottom) = (&self.store, self.extents(group).next()?);
-        store.group_room().is_none().then_some(())?;
+        (!store.reads_in_bulk()).then_some(())?;
         let place = bottom.cache_key(self.database);
-        (!store.class().blocks_a_statement() && (store.is_crowded() || store.is_loading::<Mapped>(place)))
+        let is_crowded = || store.is_crowded(self.database, bottom.length.into());
+        (!store.class().blocks_a_statement() && (is_crowded() || store.is_loading::<Mapped>(place)))
             .then_some(())?;
         let is_coming = store.is_loading::<Block>(place) || store.has_sent_for(self.database, bottom);
         if needs_its_seal(bottom, true) || is_coming || self.has_cached(bottom) {

@@ -94,6 +94,7 @@ pub struct Store {
     /// Whether the tier gets what it fetches.
     keeps: bool,
     reads_whole_groups: bool,
+    reads_in_bulk: bool,
     writes: Writes,
     reliance: Option<Arc<Reliance>>,
     group_room: Option<Arc<GroupRoom>>,
@@ -182,6 +183,7 @@ impl Store {
             is_heard: true,
             keeps: true,
             reads_whole_groups: false,
+            reads_in_bulk: false,
             writes: Writes::Sent,
             reliance: None,
             group_room: None,
@@ -240,6 +242,16 @@ impl Store {
 
     pub(crate) fn reads_whole_groups(&self) -> bool {
         self.reads_whole_groups
+    }
+
+    /// The same store, for a reader that will want many leaves of each group, and would pay a request for each.
+    #[must_use]
+    pub fn reading_in_bulk(&self) -> Self {
+        Self { reads_in_bulk: true, ..self.clone() }
+    }
+
+    pub(crate) fn reads_in_bulk(&self) -> bool {
+        self.reads_in_bulk
     }
 
     /// The same store, whose reads of pages wait for room for their blocks.
@@ -384,10 +396,9 @@ impl Store {
         self.class.serves_a_statement() && self.shared.scheduler.has_room_ahead(bytes)
     }
 
-    /// Whether a few rounds of small reads would get this handle a page sooner than one read of its whole group.
-    pub(crate) fn is_crowded(&self) -> bool {
-        let (tenant, class) = (self.tenant, self.class);
-        self.shared.scheduler.is_crowded(Request { tenant, class, database: DatabaseId(0), bytes: 0 })
+    /// Whether a few rounds of small reads are a better way to a page than one read of its group, which has so many bytes.
+    pub(crate) fn is_crowded(&self, database: DatabaseId, bytes: u64) -> bool {
+        self.shared.scheduler.is_crowded(Request { tenant: self.tenant, class: self.class, database, bytes })
     }
 
     pub fn work_bytes(&self) -> u64 {
