@@ -249,8 +249,16 @@ mod outlined {
 
     /// Guesses at a page of a cold database, while a narrow link is full. That ends if a read has to wait for it.
     async fn guess_on_a_full_link(shop: &Shop, page: PageNo) -> Result<bytes::Bytes, Error> {
+        guess_in_manner(shop, page, |view| view).await
+    }
+
+    async fn guess_in_manner(
+        shop: &Shop,
+        page: PageNo,
+        manner: fn(View) -> View,
+    ) -> Result<bytes::Bytes, Error> {
         shop.store.evict(ID);
-        let view = wake(shop).await.in_class(ReadClass::Speculative);
+        let view = manner(wake(shop).await.in_class(ReadClass::Speculative));
         narrow_the_link(shop);
         let others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
         let make_way = async {
@@ -376,6 +384,20 @@ mod outlined {
         let _others = shop.store.join(ReadClass::Speculative, DatabaseId(2), &(0..128 << 20));
         shop.checked(&view, leader).await;
         assert!(has_block(&shop));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn on_a_full_link_a_guess_reads_its_page_by_the_slots_unless_it_is_in_bulk() {
+        let (_clock, (shop, _folder)) = (stop_the_clock(), shop().await);
+        let (block, leader, _) = some_block(&shop, &wake(&shop).await).await;
+        let takes_the_group = async |manner| {
+            shop.check(leader, &guess_in_manner(&shop, leader, manner).await.unwrap());
+            shop.store.cache().has::<Block>(tidewell_layer_reader::CacheKey::cache_key(&block, ID))
+        };
+        let in_a_room =
+            |view: View| view.holding_groups_in(tidewell_layer_reader::GroupRoom::new(8 << 20).into());
+        assert!(!takes_the_group(in_a_room as fn(View) -> View).await);
+        assert!(takes_the_group(View::reading_in_bulk).await);
     }
 
     #[tokio::test(start_paused = true)]
