@@ -36,6 +36,9 @@ const INTERIOR_PAGES_AHEAD: RangeInclusive<usize> = 48..=384;
 const LEAD_TIME: Duration = Duration::from_secs(1);
 /// A scan of a whole tree can waste nothing, so it begins as if it had just taken this many steps at each level.
 const HEAD_START: usize = 192;
+/// The rows of a list often lie under one parent after another, a leaf or two under each. So a run whose leaves have shown
+/// no scan asks for its interior pages alone, until it is longer than a list.
+const SPARSE_STEPS_MAX: usize = 64;
 /// A scan may pass over a few pages that SQLite still has.
 const SKIPS_MAX: usize = 3;
 /// Counts whole chains, whose first pages bring the rest to the page server.
@@ -75,6 +78,8 @@ struct Lane {
     path: Vec<PathStep>,
     direction: isize,
     is_interior: bool,
+    /// Its run was one of interior pages.
+    is_sparse: bool,
     /// Present if its pages are the parents of leaves: those that it has asked for, and that have yet to come.
     unopened: Option<Vec<u32>>,
     /// The pages that SQLite should read next at this level, and how many of them have been asked for.
@@ -204,6 +209,7 @@ impl ReadAhead {
                 path: path[..depth].to_vec(),
                 direction: run.direction,
                 is_interior: is_interior || !is_own,
+                is_sparse: is_interior,
                 unopened: (!is_interior && depth + 1 == path.len()).then(Vec::new),
                 ahead: VecDeque::new(),
                 asked: 0,
@@ -303,7 +309,8 @@ impl Lane {
         if self.asked <= window * 3 / 4 {
             self.look_ahead(prefetcher, window.max(1));
             let end = window.min(self.ahead.len()).max(self.asked);
-            let predictor = if self.is_interior { Predictor::ScanInterior } else { Predictor::ScanLeaves };
+            let wants_groups = self.is_interior && (!self.is_sparse || self.steps > SPARSE_STEPS_MAX);
+            let predictor = if wants_groups { Predictor::ScanInterior } else { Predictor::ScanLeaves };
             prefetcher.ask(predictor, self.ahead.range(self.asked..end).copied());
             self.unopened.iter_mut().for_each(|unopened| unopened.extend(self.ahead.range(self.asked..end)));
             self.asked = end;

@@ -300,6 +300,23 @@ async fn scans_read_ahead() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_list_with_a_row_under_each_parent_asks_for_no_whole_groups_and_a_scan_does() {
+    let script = format!(
+        "CREATE TABLE posts (board, body);
+         CREATE INDEX by_board ON posts (board);
+         {} INSERT INTO posts SELECT i % 400, zeroblob(3000) FROM n",
+        numbers(12_000)
+    );
+    let db = TestDb::new(&script).await;
+    for (rows, is_scan) in [("board = 7", false), ("rowid < 3000", true)] {
+        let db = TestDb::on(db.storage.clone(), |config| config.scout_after = None);
+        db.conditions.lock().latency = Some(TRIP);
+        db.stream().ok(&format!("SELECT sum(length(body)) FROM posts WHERE {rows}")).await;
+        assert_eq!(db.conditions.lock().groups_asked > 0, is_scan, "{rows}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_page_that_cannot_be_read_is_never_called_damaged() {
     let script = format!(
         "CREATE TABLE report (line); CREATE TABLE t (b); {} INSERT INTO t SELECT zeroblob(9000) FROM n",

@@ -33,6 +33,8 @@ pub struct Conditions {
     /// While set, a page arrives this long after it is first asked for.
     pub latency: Option<Duration>,
     pub arrivals: HashMap<PageNo, Instant>,
+    /// How many pages have been asked for with their whole groups.
+    pub groups_asked: usize,
     /// How many pages the lock's holders have had to wait for.
     pub waits_under_lock: usize,
     /// The next megabyte of a chain comes with a page that a statement waits for. A page server sends it as a rule, but
@@ -147,6 +149,11 @@ impl Snapshot for Conditioned<Arc<dyn Snapshot>> {
             return tally.prefetched.extend(pages);
         }
         self.send(pages.iter().copied());
+    }
+
+    fn prefetch_groups(&self, pages: &[PageNo]) {
+        self.1.lock().groups_asked += pages.len();
+        self.prefetch(pages);
     }
 
     fn fetch_along(&self, page: PageNo, _: ReadClass, mut route: Bytes) {
