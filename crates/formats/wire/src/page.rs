@@ -84,6 +84,27 @@ pub struct ReadPlaybook {
     pub head: HeadRef,
 }
 
+/// What a waking database's playbook foresees, by which its server tells whether a warm-up would save rounds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chains {
+    pub database: DatabaseId,
+    pub team: Option<String>,
+    pub head: HeadRef,
+    pub page_size: PageSize,
+    /// Each has the roots of trees that a page reads one after another.
+    pub chains: Vec<Vec<PageNo>>,
+}
+
+impl Chains {
+    /// How many there may be, and how many trees each may have.
+    pub const LIMITS: (usize, usize) = (48, 32);
+}
+
+impl Notice for Chains {
+    const METHOD: u16 = 0x032d;
+    const CALLERS: Callers = callers!([Compute]);
+}
+
 /// The playbook for the next hot set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Learned {

@@ -28,6 +28,7 @@ pub mod large;
 mod plan;
 mod pointers;
 mod reader;
+mod rounds;
 mod scheduler;
 mod signposts;
 mod store;

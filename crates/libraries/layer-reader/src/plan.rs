@@ -6,6 +6,8 @@ use std::ops::Range;
 use tidewell_core::{HotObject, HotSet, PageNo, Stretch};
 use tidewell_layer_format::{BANDS, Entry, Extent, GroupKey, Heat, Layer, Manifest, ObjectId, Tree};
 
+use crate::rounds::TreeWaits;
+
 /// A database that is stored in no more than this is fetched whole.
 const WHOLE_BYTES_MAX: u64 = 64 << 20;
 /// What isn't expected to spare a session this many waits for each MB is left.
@@ -39,9 +41,8 @@ pub struct Forest<'a> {
 pub struct Plan {
     /// The best first.
     ranges: Vec<(HotObject, Range<u64>)>,
-    /// How often a session is expected to wait for the wanted pieces, and for those of them that were chosen.
-    pub waits: f32,
-    pub spared_waits: f32,
+    /// Of the waits that a session is expected to have for wanted pieces.
+    pub spares_most: bool,
 }
 
 /// Chosen pieces that lie together.
@@ -74,6 +75,10 @@ impl Span {
             joins
         });
     }
+}
+
+fn waits_for(worth: f32, piece: Extent) -> f32 {
+    worth * piece.length as f32 / 1e6
 }
 
 fn bytes_of(stack: &[Layer]) -> u64 {
@@ -128,8 +133,7 @@ impl<'a> Forest<'a> {
         let sheets = self.snapshot.sheet_extents().into_values();
         let mut pieces: Vec<_> = sheets.map(|sheet| (SHEETS_WORTH, sheet, sheet.length.into())).collect();
         for (tree, groups) in &self.trees {
-            let mut bytes = [0; BANDS];
-            groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
+            let bytes = self.bytes_by_band(groups);
             if !takes(*tree, bytes.iter().sum()) {
                 continue;
             }
@@ -140,6 +144,27 @@ impl<'a> Forest<'a> {
         }
         pieces.sort_by(|a, b| b.0.total_cmp(&a.0));
         pieces
+    }
+
+    pub(crate) fn waits(&self, heat: &Heat, is_wanted: impl Fn(Extent) -> bool) -> Vec<TreeWaits> {
+        let of_tree = |(tree, groups): &(Tree, Vec<(GroupKey, usize)>)| {
+            let worth = heat.worth(*tree, self.bytes_by_band(groups));
+            let mut waits = TreeWaits { root: tree.root, all: 0.0, left: 0.0 };
+            for (stack, band) in groups.iter().map(|(group, band)| (&self.stacks[group], *band)) {
+                for Layer { extent, .. } in stack {
+                    waits.all += waits_for(worth[band], *extent);
+                    waits.left += if is_wanted(*extent) { waits_for(worth[band], *extent) } else { 0.0 };
+                }
+            }
+            waits
+        };
+        self.trees.iter().map(of_tree).collect()
+    }
+
+    fn bytes_by_band(&self, groups: &[(GroupKey, usize)]) -> [u64; BANDS] {
+        let mut bytes = [0; BANDS];
+        groups.iter().for_each(|(group, band)| bytes[*band] += bytes_of(&self.stacks[group]));
+        bytes
     }
 
     /// The sheets, and the blocks of each tree that sessions use or that is small beside the rest, the best first. Each has
@@ -159,13 +184,12 @@ impl<'a> Forest<'a> {
             (takes_all || *worth >= worth_min)
                 && room.checked_sub(extent.length.into()).map(|left| room = left).is_some()
         };
-        let waits_for = |pieces: &[(f32, Extent, u64)]| {
+        let waits = |pieces: &[(f32, Extent, u64)]| {
             let wanted = pieces.iter().filter(|(_, extent, _)| is_wanted(*extent));
-            wanted.map(|(worth, extent, _)| worth * extent.length as f32 / 1e6).sum()
+            wanted.map(|&(worth, extent, _)| waits_for(worth, extent)).sum::<f32>()
         };
         let chosen = pieces.iter().take_while(fits).count();
-        let (spared_waits, other_waits): (f32, f32) =
-            (waits_for(&pieces[..chosen]), waits_for(&pieces[chosen..]));
+        let spares_most = waits(&pieces[..chosen]) > waits(&pieces[chosen..]);
         pieces.truncate(chosen);
         let mut before = 0;
         let span = |(worth, extent, group_bytes): (f32, Extent, u64)| {
@@ -187,7 +211,7 @@ impl<'a> Forest<'a> {
             Some((HotObject { owner: packs[&id].owner, generation, nonce, length }, bytes))
         };
         let ranges = spans.into_iter().filter_map(named).collect();
-        Plan { ranges, waits: spared_waits + other_waits, spared_waits }
+        Plan { ranges, spares_most }
     }
 }
 

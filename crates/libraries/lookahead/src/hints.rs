@@ -46,6 +46,10 @@ impl QueryHints {
         Some(Self { rows: rows_to_try(&program, argument), roots, width: None })
     }
 
+    pub fn roots(&self) -> impl Iterator<Item = PageNo> {
+        self.roots.iter().copied().map(PageNo)
+    }
+
     /// The pages to ask for in the trees that a run has yet to reach, given how many it missed.
     pub fn pages_ahead(
         &mut self,

@@ -42,8 +42,17 @@ impl Rig {
     /// Has one do some work of a request's on a fiber. It holds no snapshot afterwards.
     pub async fn lend<T: Send>(database: &Engine, work: impl FnOnce(&mut Self) -> T + Send) -> Option<T> {
         let mut cpu = scopeguard::guard(Duration::ZERO, |cpu| database.budget().add_cpu(cpu));
-        let mut rig = Self::take(database, &mut cpu).await?;
-        let outcome = fiber::run(&rig.budget.clone(), &mut cpu, || work(&mut rig)).await.ok()?;
+        Self::lend_timed(database, &mut cpu, work).await
+    }
+
+    /// The same for work whose time is no part of the database's.
+    pub async fn lend_timed<T: Send>(
+        database: &Engine,
+        cpu: &mut Duration,
+        work: impl FnOnce(&mut Self) -> T + Send,
+    ) -> Option<T> {
+        let mut rig = Self::take(database, cpu).await?;
+        let outcome = fiber::run(&rig.budget.clone(), cpu, || work(&mut rig)).await.ok()?;
         rig.keep(database);
         Some(outcome)
     }

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_core::{DatabaseId, Habit, HeadRef, PageSize, Reads, TeamId, Timestamp};
+use tidewell_core::{DatabaseId, Habit, HeadRef, PageNo, PageSize, Reads, TeamId, Timestamp};
 use tidewell_layer_reader::Head;
 use tidewell_layer_writer::Lesson;
-use tidewell_wire::page::{EndWake, Trail};
+use tidewell_wire::page::{Chains, EndWake, Trail};
 use tidewell_wire::row::Row;
 
 use crate::database::Database;
@@ -28,7 +28,24 @@ const WARM_WAKES_A_LESSON: u64 = 16;
 
 /// Begins a database's warm-up, unless it has begun, or the head or the disk holds what it would fetch. One that can read
 /// single leaves is warmed up only to save rounds, and never over a narrow link.
-pub fn warm_up(server: &Server, (database, size): (DatabaseId, PageSize), tenant: TeamId, head: &HeadRef) {
+pub fn warm_up(server: &Server, database: (DatabaseId, PageSize), tenant: TeamId, head: &HeadRef) {
+    warm_up_knowing(server, database, tenant, head, None);
+}
+
+pub fn follow_chains(server: &Server, Chains { database, team, head, page_size, mut chains }: Chains) {
+    let (tenant, (chains_max, trees_max)) = (TeamId::of_database(team.as_deref(), database), Chains::LIMITS);
+    chains.truncate(chains_max);
+    chains.iter_mut().for_each(|chain| chain.truncate(trees_max));
+    warm_up_knowing(server, (database, page_size), tenant, &head, Some(chains));
+}
+
+fn warm_up_knowing(
+    server: &Server,
+    (database, size): (DatabaseId, PageSize),
+    tenant: TeamId,
+    head: &HeadRef,
+    chains: Option<Vec<Vec<PageNo>>>,
+) {
     let store = server.store_for(tenant);
     if server.residents.has_first_pages(database) {
         return store.recall_pages(database, head);
@@ -46,7 +63,7 @@ pub fn warm_up(server: &Server, (database, size): (DatabaseId, PageSize), tenant
             if is_kept && reader.is_mostly_outlined() {
                 store.recall_pages(database, &head);
                 if !store.is_narrow() {
-                    reader.warm_up_if_quicker().await;
+                    reader.warm_up_if_quicker(chains).await;
                 }
             } else if !is_kept || store.warm_up(database, &head) {
                 reader.finish_warm_up().await;

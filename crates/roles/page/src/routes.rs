@@ -46,6 +46,10 @@ pub fn router(server: &Arc<Server>) -> Router {
         .call(handler(server, playbooks::read))
         .notice({
             let server = server.clone();
+            move |chains, _| lessons::follow_chains(&server, chains)
+        })
+        .notice({
+            let server = server.clone();
             move |learned, _| playbooks::learn(&server, learned)
         })
         .call(handler(&server.residents, residency::warm::warm))

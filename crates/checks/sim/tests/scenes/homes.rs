@@ -10,6 +10,7 @@ mod known_damage;
 mod lost_commits;
 mod lost_objects;
 mod storms;
+mod warm_ups;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path as Key;

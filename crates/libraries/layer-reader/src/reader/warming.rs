@@ -4,30 +4,48 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_core::PageNo;
-use tidewell_layer_format::{Entry, GroupKey};
+use tidewell_layer_format::{Entry, GroupKey, Heat};
 
 use crate::store::warm::WarmUp;
-use crate::{Forest, Plan, Reader, blocking};
+use crate::{Forest, Plan, Reader, blocking, rounds};
 
 /// A warm-up takes about as long to land as this many rounds of single leaves.
-const WARM_UP_WAITS: f32 = 3.0;
+const WARM_UP_ROUNDS: f32 = 3.0;
 
 impl Reader {
     /// Sends for the rest of the plan, which takes the head.
     pub async fn finish_warm_up(self) -> Option<()> {
-        let (warm_up, plan, _) = self.plan_warm_up().await?;
+        let warm_up = self.store.warm_ups().get(self.database)?;
+        self.send_for_plan(&warm_up, None).await
+    }
+
+    /// For a database that can read single leaves. Its warm-up must spare most of a session's waits. Once sessions have
+    /// been learned from, those must also take longer than it does, which only their [chains](rounds) can tell.
+    pub async fn warm_up_if_quicker(self, chains: Option<Vec<Vec<PageNo>>>) -> Option<()> {
+        let warm_up = self.store.warm_ups().get(self.database)?;
+        (!warm_up.is_planned.load(Relaxed)).then_some(())?;
+        let chains = if warm_up.clippings.heat().await.has_sessions() { chains? } else { Vec::new() };
+        self.send_for_plan(&warm_up, Some(chains)).await
+    }
+
+    /// Once in a wake. With chains, only if it is quicker than single leaves.
+    async fn send_for_plan(&self, warm_up: &Arc<WarmUp>, chains: Option<Vec<Vec<PageNo>>>) -> Option<()> {
+        (!warm_up.is_planned.swap(true, Relaxed)).then_some(())?;
+        self.load_parts().await.ok()?;
+        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
+        let plan = blocking(move || Ok(reader.plan(&heat, chains.as_deref()))).await.ok()??;
+        warm_up.is_speculating.store(true, Relaxed);
         warm_up.fetch_runs(&self.store, plan.ranges());
         Some(())
     }
 
-    /// For a database that can read single leaves. Its warm-up must spare more waits than it takes. Before any session has
-    /// shown how many those are, it must spare most of them.
-    pub async fn warm_up_if_quicker(self) -> Option<()> {
-        let (warm_up, plan, is_a_guess) = self.plan_warm_up().await?;
-        (plan.spared_waits > if is_a_guess { plan.waits / 2.0 } else { WARM_UP_WAITS }).then_some(())?;
-        warm_up.is_speculating.store(true, Relaxed);
-        warm_up.fetch_runs(&self.store, plan.ranges());
-        Some(())
+    fn plan(&self, heat: &Heat, chains: Option<&[Vec<PageNo>]>) -> Option<Plan> {
+        let (forest, is_wanted) =
+            (Forest::of(&self.snapshot, &Default::default()), |it| !self.has_cached(it));
+        let is_quick = |chains| rounds::in_series(&forest.waits(heat, is_wanted), chains) <= WARM_UP_ROUNDS;
+        (!heat.has_sessions() || !chains.is_some_and(is_quick)).then_some(())?;
+        Some(forest.plan(heat, self.store.warm_bytes(), is_wanted))
+            .filter(|it| chains.is_none() || it.spares_most)
     }
 
     /// As [`Self::pick`], but gives up as soon as a warm-up has the whole group in memory. That may be long before the
@@ -47,19 +65,5 @@ impl Reader {
             Some(()) = warmed => None,
             picked = self.pick(group, page) => picked,
         }
-    }
-
-    /// Once in a wake. Also gives whether no session has been learned from.
-    async fn plan_warm_up(&self) -> Option<(Arc<WarmUp>, Plan, bool)> {
-        let warm_up = self.store.warm_ups().get(self.database)?;
-        (!warm_up.is_planned.swap(true, Relaxed)).then_some(())?;
-        self.load_parts().await.ok()?;
-        let (heat, reader) = (warm_up.clippings.heat().await, self.clone());
-        let is_a_guess = !heat.has_sessions();
-        let plan = move || {
-            let forest = Forest::of(&reader.snapshot, &Default::default());
-            Ok(forest.plan(&heat, reader.store.warm_bytes(), |it| !reader.has_cached(it)))
-        };
-        Some((warm_up, blocking(plan).await.ok()?, is_a_guess))
     }
 }

@@ -134,8 +134,8 @@ impl Follower {
             };
             fiber::run(&budget, &mut cpu, try_some).await.ok()?;
             allowance.spend_time(reach, cpu - cpu_before);
-            // Rules that earlier wakes have borne out are nearly as sure as a scout. Most other guesses are in vain.
-            let class = if reach == Reach::ThisPage && self.following(|state| state.is_practised) {
+            // A page waits for the best of its own guesses. Those for a next page delay nobody, and most are in vain.
+            let class = if reach == Reach::ThisPage {
                 real.prefetch(&wanted);
                 ReadClass::Prefetch
             } else {

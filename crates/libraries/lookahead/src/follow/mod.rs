@@ -5,12 +5,13 @@
 //! queries are taken apart into [`shape`]s, their keys are traced among the [`recent`] ones, and what follows from what goes
 //! into a [`playbook`]. When a key next shows, the queries that should follow become [`guesses`], which run at once and show
 //! keys in turn. Where nothing has been learned yet, the [`schema`] says where a key may lead. When the application pauses, the
-//! same is done for its [`next_page`].
+//! same is done for its [`next_page`]. A page server is told the first page's [`chains`].
 //!
 //! A guess runs on the scout's storage, which can't commit and has no lock. Its rows go nowhere but here. All that comes of
 //! it is prefetches, within an [`allowance`], and its time is no part of the database's. So writes are guessed too, each from the
 //! statements before it on its own page.
 
+mod chains;
 mod guesses;
 mod next_page;
 mod playbook;
@@ -34,6 +35,7 @@ use tidewell_sql_text::Kind;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use self::chains::Opening;
 use self::playbook::{Constant, Playbook, Port, Rule, Side, Source};
 use self::recent::Recent;
 use self::shape::{KEYS_MAX, Lookup, Query, ShapeId, if_short};
@@ -45,7 +47,7 @@ const WAITING_MAX: usize = 512;
 const DEPTH_MAX: u8 = 24;
 
 /// A rule that takes one row is followed from so many, once the first has to wait.
-const CHOICES_MAX: u8 = 4;
+const CHOICES_MAX: u8 = 8;
 const ALTERNATIVES_MAX: usize = 32;
 
 /// A preamble and a first page.
@@ -59,6 +61,7 @@ pub struct Follower {
     has_guesses: Notify,
     has_learned: Notify,
     has_leads: Notify,
+    has_opened: Notify,
 }
 
 #[derive(Default)]
@@ -68,8 +71,7 @@ struct State {
     /// Those of the whole wake that it has seen.
     queries: u32,
     may_ask_schema: bool,
-    /// An earlier wake has left a playbook.
-    is_practised: bool,
+    opening: Opening,
     /// A page costs its page server a small read and not a whole group, so more guesses pay.
     reads_leaves: bool,
 }
@@ -279,6 +281,7 @@ impl State {
     }
 
     fn guess_running(&mut self) {
+        self.note_opening();
         for (index, lookup) in self.spell.running.clone().into_iter().enumerate() {
             self.guess(lookup, Rank::REAL.at(index));
         }
@@ -287,14 +290,17 @@ impl State {
 
 impl Follower {
     pub fn new(database: Engine) -> Self {
-        let (state, has_guesses, has_learned, has_leads) = Default::default();
-        Self { database, state, has_guesses, has_learned, has_leads }
+        let (state, has_guesses, has_learned, has_leads, has_opened) = Default::default();
+        Self { database, state, has_guesses, has_learned, has_leads, has_opened }
     }
 
     fn following<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         let state = state.get_or_insert_default();
-        let outcome = change(state);
+        let (had_opened, outcome) = (state.opening.is_known(), change(state));
+        if state.opening.is_known() != had_opened {
+            self.has_opened.notify_one();
+        }
         if !state.spell.waiting[Reach::ThisPage as usize].is_empty() {
             self.has_guesses.notify_one();
         }
@@ -369,7 +375,6 @@ impl Follower {
         self.following(|state| {
             state.playbook.add_earlier(Playbook::decode(playbook).unwrap_or_default());
             state.may_ask_schema = may_ask_schema;
-            state.is_practised = !playbook.is_empty();
             state.spell.guessed.clear();
             state.guess_running();
         });

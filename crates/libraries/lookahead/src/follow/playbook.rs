@@ -169,6 +169,10 @@ impl Playbook {
         paying.filter_map(|rule| Some((rule, &self.texts.get(&rule.to)?.sql)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rules.is_empty()
+    }
+
     /// The ports whose latest values some rule needs.
     pub fn watched(&self) -> impl Iterator<Item = Port> {
         let port = |source: &Source| if let Source::Latest(port) = source { Some(*port) } else { None };

@@ -433,3 +433,29 @@ async fn guesses_for_other_choices_leave_the_chosen_row_its_allowance() {
     woken.database.follower().guess_widely();
     assert_eq!(visit(&woken, 2007).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_playbooks_chains_have_the_trees_that_wait_for_each_other() {
+    let db = tracker().await;
+    let (teacher, _) = wake(&db, None).await;
+    home_page(&teacher, 11).await;
+    let (woken, _) = wake(&db, playbook_of(&teacher).await).await;
+    ask(&woken, "SELECT user, note FROM sessions WHERE token = 'secret500'", &[]).await;
+    woken.database.follower().until_opening().await;
+    let mut chains = Vec::new();
+    for chain in woken.database.follower().chains((256, 32)).await.unwrap() {
+        let roots = Vec::from_iter(chain.iter().map(|root| Value::from(i64::from(root.0))));
+        let names = "SELECT group_concat(name, ' ' ORDER BY name) FROM sqlite_schema WHERE sql NOTNULL AND rootpage IN (...)";
+        chains.push(ask(&db, names, &roots).await[0].as_text().unwrap().to_owned());
+    }
+    chains.sort();
+    let expected = [
+        "by_issue by_owner comments issues sessions users",
+        "by_owner details issues sessions users",
+        "by_owner issues sessions users",
+        "by_user sessions",
+        "sessions",
+        "sessions users",
+    ];
+    assert_eq!(chains, expected);
+}

@@ -7,9 +7,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{OptionFuture, join};
 use tidewell_core::Habit;
 use tidewell_sqlite::crash::blamed;
-use tidewell_wire::page::{Learned, ReadPlaybook};
+use tidewell_wire::page::{Chains, Learned, ReadPlaybook};
+use tidewell_wire::version::Version;
 use tokio::time::sleep;
 
 use crate::database::Database;
@@ -44,7 +46,8 @@ async fn carry(database: &Database) -> Option<()> {
     let (claim, row) = (database.claim(), database.claim().row());
     let server = || Some(claim.context.page_link(claim.row().page_server.as_ref()?));
     let homes = [&row.extras.home, &row.extras.second_home];
-    if row.extras.has_foothold && homes.contains(&&row.page_server) {
+    let reads_leaves = row.extras.has_foothold && homes.contains(&&row.page_server);
+    if reads_leaves {
         database.engine.follower().guess_widely();
     }
     let earlier = match row.head.clone().filter(|head| head.hot_pages().is_some()) {
@@ -61,9 +64,26 @@ async fn carry(database: &Database) -> Option<()> {
     };
     // This comes before the end of the wake, on the same link.
     scopeguard::defer!(_ = tell());
-    loop {
-        sleep(TELL_EVERY).await;
-        tell();
-        database.engine.follower().has_learned().await;
-    }
+    let keep_telling = async {
+        loop {
+            sleep(TELL_EVERY).await;
+            tell();
+            database.engine.follower().has_learned().await;
+        }
+    };
+    let may_warm_up = reads_leaves && database.pages.habit() != Habit::Light;
+    join(keep_telling, OptionFuture::from(may_warm_up.then(|| tell_chains(database)))).await.0
+}
+
+async fn tell_chains(database: &Database) -> Option<()> {
+    let (claim, engine) = (database.claim(), database.engine.clone());
+    let (context, team) = (database.context(), claim.row().tenant());
+    context.node.versions().may_use(Version::RELEASE_0_5).then_some(())?;
+    engine.follower().until_opening().await;
+    let chains = blamed(claim.database(), async move { engine.follower().chains(Chains::LIMITS).await });
+    let (chains, row) = (context.wakes.executor().run_in_group(team, chains).await?, claim.row());
+    let head = row.head.clone()?;
+    let notice = Chains { database: row.id, team: row.team.clone(), head, page_size: row.page_size, chains };
+    context.page_link(row.page_server.as_ref()?).notify(&notice);
+    Some(())
 }
