@@ -17,7 +17,7 @@ use crate::failure::RETRY_PAUSE;
 use crate::keeper::{self, Keeper};
 use crate::server::Server;
 use crate::station::Station;
-use crate::{damage, ingest, remains, vouching};
+use crate::{awake, damage, ingest, remains, vouching};
 
 const GUEST_LOOK_EVERY: Duration = Duration::from_secs(5);
 /// While the catalog is silent, a guest stays through this many looks that find it unused.
@@ -87,24 +87,25 @@ async fn run(database: Arc<Database>, server: Arc<Server>) {
         server.absentees.note(&server.node, database.id).await;
         return Box::pin(keeper::purge(&station)).await;
     }
-    // A branch reads its parent's objects.
-    let owners = [Some(database.id), database.row().extras.parent.map(|(parent, _)| parent)];
-    let _kept = owners.map(|owner| Some(server.store.tier()?.keep_awake(owner?)));
+    tokio::join!(follow_heads(&station), awake::keep(&server, &database));
+}
+
+async fn follow_heads(station @ Station { server, database, .. }: &Station) {
     loop {
         let head = database.row().head.as_ref().map(|head| head.object.clone());
         let mut is_awaited = false;
-        match Box::pin(load(&database, &server, &mut is_awaited)).await {
+        match Box::pin(load(database, server, &mut is_awaited)).await {
             Ok(loaded) => {
                 let ingest = ingest::run(server.clone(), database.clone(), loaded.clone());
                 let mut ingest = AbortOnDropHandle::new(tokio::spawn(ingest));
                 let keep = async {
                     server.node.until_clock_is_set().await;
-                    Keeper::new(&station, &loaded.timeline).run().await;
+                    Keeper::new(station, &loaded.timeline).run().await;
                 };
                 // Each of these ends only if the row has a head that this copy wasn't made from.
                 tokio::select! {
                     _ = &mut ingest => {}
-                    never = vouching::watch(&server, &database, &loaded.timeline) => never,
+                    never = vouching::watch(server, database, &loaded.timeline) => never,
                     () = keep => {
                         ingest.abort();
                         ingest.await.ok();
@@ -115,13 +116,13 @@ async fn run(database: Arc<Database>, server: Arc<Server>) {
             Err(error) => {
                 tracing::warn!(database = %database.id, %error, "can't load the head");
                 database.share.set(&Default::default());
-                let failure = damage::judge(&server, &database, head.clone(), error.clone()).await;
+                let failure = damage::judge(server, database, head.clone(), error.clone()).await;
                 let found = match error {
-                    Error::Unsure(loss) => damage::weigh(&server, &database, head, *loss).await,
+                    Error::Unsure(loss) => damage::weigh(server, database, head, *loss).await,
                     _ => failure.clone(),
                 };
                 if let PageError::Damaged(_) = found {
-                    vouching::note_unloadable(&server, &database).await;
+                    vouching::note_unloadable(server, database).await;
                 }
                 // The head may be put back before anyone asks, and a client that hears of damage doesn't try again.
                 let is_told = is_awaited || !matches!(failure, PageError::Damaged(_));

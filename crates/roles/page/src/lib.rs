@@ -26,6 +26,7 @@
 
 mod absentees;
 mod assignment;
+mod awake;
 mod changes;
 mod context;
 mod damage;

@@ -9,6 +9,7 @@ mod hidden_damage;
 mod known_damage;
 mod lost_commits;
 mod lost_objects;
+mod neighbours;
 mod storms;
 mod warm_ups;
 

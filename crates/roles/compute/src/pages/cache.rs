@@ -8,6 +8,9 @@
 //!
 //! A database with a shelf can read thousands of pages a second, and would turn the clock too fast for everyone else. Its
 //! misses are cheap, too. So while such databases hold over their part of the cache, the clock visits only them.
+//!
+//! Any other reader would turn it too. So each awake database has a *floor*, an equal share of half of the cache, and the
+//! clock passes over one that holds no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -34,6 +37,10 @@ const NEIGHBOURS_PARTS: usize = 6;
 
 /// What one stay of a database has cached, in which history, and when it began.
 type Stay = ((History, Timestamp), Arc<Mutex<Versions>>);
+
+fn is_awake((_, versions): &Stay) -> bool {
+    Arc::strong_count(versions) > 1
+}
 
 pub struct Cache {
     databases: Mutex<BTreeMap<Key, Stay>>,
@@ -130,6 +137,7 @@ impl Cache {
                 tokio::task::consume_budget().await;
             }
             let count = self.databases.lock().len();
+            let floor_bytes = self.floor_bytes();
             let is_round_due = last_round.elapsed() > ROUND_EVERY && self.neighbours_have_much();
             if is_round_due || is_over() {
                 last_round = Instant::now();
@@ -139,7 +147,7 @@ impl Cache {
                 if !is_over() && (visit > count || !is_round_due || self.shelved.lock().is_empty()) {
                     break;
                 }
-                hand = self.visit_after(hand).map_or(Bound::Unbounded, Bound::Excluded);
+                hand = self.visit_after(hand, floor_bytes).map_or(Bound::Unbounded, Bound::Excluded);
                 tokio::task::consume_budget().await;
             }
         }
@@ -176,19 +184,31 @@ impl Cache {
         others > self.budget.bytes_max() / NEIGHBOURS_PARTS
     }
 
-    fn visit_after(&self, hand: Bound<Key>) -> Option<Key> {
-        let next = |(key, (_, versions)): (&Key, &Stay)| (*key, Arc::clone(versions));
-        let (key, versions): (_, Arc<Mutex<Versions>>) =
-            self.databases.lock().range((hand, Bound::Unbounded)).next().map(next)?;
-        versions.lock().sweep(Instant::now());
+    fn floor_bytes(&self) -> usize {
+        let awake = self.databases.lock().values().filter(|stay| is_awake(stay)).count();
+        let taken = self.budget.shelved_bytes() + self.budget.recent_bytes() + awake * DATABASE_BYTES;
+        self.budget.bytes_max().saturating_sub(taken) / 2 / awake.max(1)
+    }
+
+    fn visit_after(&self, hand: Bound<Key>, floor_bytes: usize) -> Option<Key> {
+        let next = |(key, stay): (&Key, &Stay)| (*key, is_awake(stay), Arc::clone(&stay.1));
+        let (key, is_awake, stay) = self.databases.lock().range((hand, Bound::Unbounded)).next().map(next)?;
+        let mut versions = stay.lock();
+        let bytes = versions.resident().bytes() + versions.recent_bytes();
+        if !is_awake || bytes > floor_bytes || self.budget.has_too_much_recent() {
+            versions.sweep(Instant::now());
+        } else if versions.waiters() == 0 {
+            versions.resident().use_reserve(false);
+        }
         drop(versions);
+        drop(stay);
         self.remove_if_unused(key);
         Some(key)
     }
 
     fn remove_if_unused(&self, key: Key) {
         let mut databases = self.databases.lock();
-        let unused = |(_, versions): &Stay| Arc::strong_count(versions) == 1 && versions.lock().is_empty();
+        let unused = |stay: &Stay| !is_awake(stay) && stay.1.lock().is_empty();
         if databases.get(&key).is_some_and(unused) {
             databases.remove(&key);
             self.budget.change(0, DATABASE_BYTES);
@@ -206,7 +226,7 @@ mod tests {
     use std::time::Duration;
 
     use bytes::Bytes;
-    use tidewell_core::{PageNo, Position};
+    use tidewell_core::{DatabaseId, PageNo, Position};
 
     use super::*;
 
@@ -254,6 +274,35 @@ mod tests {
         assert!(!has_room(&resident));
         (0..4).for_each(|_| resident.sweep());
         assert!(has_room(&resident));
+    }
+
+    #[tokio::test]
+    async fn awake_databases_keep_a_floor_beside_one_that_reads_on() {
+        let (cache, image) = (Cache::new(8 * MIB), Bytes::from(vec![0; 64 << 10]));
+        let history = tidewell_wire::row::Row::new(DatabaseId(0), String::new()).history();
+        let key = |number| Key { database: DatabaseId(number), replica: false };
+        let start = Snapshot { position: Position(0), page_count: 10_000 };
+        let mut all = Vec::from_iter((0..5).map(|number| cache.attach(key(number), history, start)));
+        let read = async {
+            for (versions, page_count) in all.iter().zip([8, 8, 8, 8, 10_000]) {
+                for page in 1..=page_count {
+                    versions.lock().fetched(PageNo(page), Position(0), Position(0), &image);
+                    tokio::task::yield_now().await;
+                }
+            }
+            all.remove(0);
+            for page in 1..=1000 {
+                all[3].lock().fetched(PageNo(page), Position(0), Position(0), &image);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            () = cache.run_clock() => {}
+            () = read => {}
+        }
+        assert!(!cache.holds(key(0)), "it has gone to sleep");
+        assert!(all[..3].iter().all(|it| (1..=8).all(|page| it.lock().peek(PageNo(page)).is_some())));
+        assert!(cache.budget.used_bytes() <= 8 * MIB + image.len());
     }
 
     #[test]
