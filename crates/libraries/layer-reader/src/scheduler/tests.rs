@@ -1,4 +1,5 @@
 use futures::FutureExt;
+use tidewell_store_client::Urgency;
 
 use super::*;
 use crate::Cache;

@@ -97,7 +97,7 @@ pub(super) struct Window {
     /// How many more reads may start, while the store throttles.
     places: Option<u64>,
     pub may_stretch: bool,
-    /// The link's part in shrinking the calm part ends here.
+    /// Late bodies shrink the calm part no further than this. Late tasks do.
     pub sure_bytes: u64,
 }
 
