@@ -3,7 +3,7 @@
 //! Page by page, each would find its group and its blocks afresh, which costs more than expanding it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use tidewell_core::{DatabaseId, PageNo};
 use tidewell_layer_format::{Block, Error, Extent, GroupKey, Result, Sheet};
 
-use crate::store::bundles::Bundle;
+use crate::store::bundles::{Bundle, Sealed};
 use crate::{CacheKey, Reader, Store, View};
 
 const SAMPLE_PAGES: usize = 16;
@@ -29,7 +29,7 @@ pub struct Opened {
     database: DatabaseId,
     blocks: Vec<Extent>,
     /// Its only block, as that was read.
-    unkept: Option<Bytes>,
+    unkept: Option<Sealed>,
     asked: Instant,
 }
 
@@ -51,7 +51,7 @@ impl Opened {
     pub async fn put_aside(&self) -> bool {
         let (Self { store, database, asked, .. }, &[block]) = (self, &self.blocks[..]) else { return false };
         let key = &block.key(*database);
-        let is_kept = match self.unkept.clone() {
+        let is_kept = match self.unkept.as_ref().and_then(Sealed::get) {
             _ if store.has_kept(key, block.range()) => true,
             Some(sealed) => store.keep_in_turn(key, block.offset.into(), sealed, *asked).await,
             None => false,
@@ -144,8 +144,8 @@ impl View {
         // Upper blocks are so short that the link would seem to have room for two requests for each.
         bundles.extend(self.bundle(&store.unhedged(), batch.iter().filter(|it| it.blocks.len() > 1)));
         self.load_from(bundles, batch).await;
-        let opened = |(siblings, unkept): (&Siblings, Option<Arc<OnceLock<Bytes>>>)| {
-            let (blocks, unkept) = (siblings.blocks.clone(), unkept.and_then(|it| it.get().cloned()));
+        let opened = |(siblings, unkept): (&Siblings, Option<Sealed>)| {
+            let blocks = siblings.blocks.clone();
             Opened { store: store.clone(), database: *database, blocks, unkept, asked }
         };
         batch.iter().zip(unkept).map(opened).collect()

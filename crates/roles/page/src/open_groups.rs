@@ -25,6 +25,8 @@ pub struct OpenGroups {
     /// By their bottom blocks. Dropping one closes it.
     groups: Mutex<BTreeMap<Extent, oneshot::Sender<()>>>,
     filled_at: Mutex<Option<Instant>>,
+    /// The oldest goes to the tier first, since the fill takes the latest. Only that one is kept from leaving memory.
+    tiers_turn: tokio::sync::Mutex<()>,
 }
 
 impl OpenGroups {
@@ -32,9 +34,13 @@ impl OpenGroups {
         let (this, (sender, closed)) = (self.clone(), oneshot::channel());
         self.groups.lock().insert(bottom, sender);
         tokio::spawn(async move {
+            let put_aside = async {
+                let _turn = this.tiers_turn.lock().await;
+                group.put_aside().await
+            };
             tokio::select! {
                 biased;
-                true = group.put_aside() => {}
+                true = put_aside => {}
                 _ = closed => {}
                 () = this.until_fill_stops() => {}
             }

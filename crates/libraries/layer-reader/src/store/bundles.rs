@@ -4,7 +4,7 @@
 //! request for each level of their stacks. A piece that its bundle fails to bring is read by itself.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -25,8 +25,25 @@ const BYTES_MAX: u64 = 1 << 20;
 pub(crate) struct Bundle {
     start: u64,
     bytes: Shared<BoxFuture<'static, Option<Bytes>>>,
-    /// The piece as it is stored, once it has been cut.
-    pub sealed: Arc<OnceLock<Bytes>>,
+    pub sealed: Sealed,
+}
+
+/// A piece as it is stored, from when it has been cut and for as long as something else keeps it in memory.
+#[derive(Clone, Default)]
+pub(crate) struct Sealed(Arc<OnceLock<Weak<Vec<u8>>>>);
+
+struct Owner(Arc<Vec<u8>>);
+
+impl AsRef<[u8]> for Owner {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Sealed {
+    pub fn get(&self) -> Option<Bytes> {
+        Some(Bytes::from_owner(Owner(self.0.get()?.upgrade()?)))
+    }
 }
 
 impl Store {
@@ -46,7 +63,8 @@ impl Store {
                     }
                 };
                 let bytes = read.boxed().shared();
-                let share = |piece| (piece, Bundle { start, bytes: bytes.clone(), sealed: Arc::default() });
+                let share =
+                    |piece| (piece, Bundle { start, bytes: bytes.clone(), sealed: Sealed::default() });
                 bundles.extend(members.into_iter().map(share));
             }
         }
@@ -65,7 +83,9 @@ impl Bundle {
         let sealed =
             bytes.get((piece.range().start - self.start) as usize..)?.get(..piece.length as usize)?;
         // A slice would keep the whole bundle in memory, uncounted.
-        let sealed = Bytes::copy_from_slice(sealed);
-        piece.unseal(sealed.clone()).ok().inspect(|_| _ = self.sealed.set(sealed))
+        let sealed = Arc::new(sealed.to_vec());
+        let unsealed = piece.unseal(Bytes::from_owner(Owner(sealed.clone()))).ok()?;
+        self.sealed.0.get_or_init(|| Arc::downgrade(&sealed));
+        Some(unsealed)
     }
 }
