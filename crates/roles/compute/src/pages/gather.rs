@@ -229,7 +229,10 @@ impl Pages {
                 drop(opening);
                 pages.versions().resident().stop_expecting(&expected);
             };
-            let fill = |arrived: Vec<_>| ready(pages.start_fill(arrived.into_iter().flatten().collect()));
+            let fill = |arrived: Vec<_>| {
+                pages.start_fill(arrived.into_iter().flatten().collect());
+                ready(())
+            };
             join(ask, arrivals.ready_chunks(expected.len()).for_each(fill)).await;
         });
     }
