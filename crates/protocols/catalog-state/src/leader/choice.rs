@@ -90,6 +90,8 @@ pub struct Wish<'a> {
     pub outlook: Outlook,
     pub home: Option<&'a NodeName>,
     pub second_home: Option<&'a NodeName>,
+    /// Those two keep its foothold, which spares a wake more than a slow link costs it.
+    pub has_foothold: bool,
     /// The node that had it last, and may have it cached.
     pub last: Option<&'a NodeName>,
     /// Where the node that it will talk to stands.
@@ -109,6 +111,7 @@ impl Wish<'_> {
             outlook: Outlook::Small,
             home: None,
             second_home: None,
+            has_foothold: false,
             last: None,
             near: None,
             apart_from: None,
@@ -305,7 +308,11 @@ pub fn choose(
         [survey.recent, survey.heat].map(|total| (survey.limit(total) + SLACK).max(limits.harmless_heat));
     let fit = |name: &NodeName, slow_margin_s, factor: f64| {
         let one = Candidate::new(fleet, fleet.peer(name)?, loads);
-        let sound = !one.drawbacks(wish).contains(&true) && !survey.is_slow(one.lag_s, slow_margin_s);
+        let is_linked = match wish.has_foothold && [wish.home, wish.second_home].contains(&Some(name)) {
+            true => one.is_at_worst_slow(fleet, wish),
+            false => !one.drawbacks(wish).contains(&true),
+        };
+        let sound = is_linked && !survey.is_slow(one.lag_s, slow_margin_s);
         let loads = [(one.held, held_max), (one.recent, recent_max), (one.heat, heat_max)];
         (sound && loads.iter().all(|(load, max)| *load <= factor * max)).then_some(one)
     };

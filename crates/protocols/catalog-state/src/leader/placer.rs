@@ -254,6 +254,7 @@ impl Placer {
             outlook,
             home,
             second_home,
+            has_foothold: row.extras.has_foothold,
             last,
             near,
             apart_from: zone_to_leave(fleet, row, [flight(Slot::Primary), owner].into_iter().flatten()),

@@ -1,6 +1,7 @@
 use tidewell_catalog_state::leader::{Liveness, Placer, Want};
 use tidewell_core::NodeName;
 use tidewell_wire::fleet::{NodeInfo, Vitals};
+use tidewell_wire::links::{Condition, Far};
 
 use crate::leader::{TICK, beat, info, kill};
 use crate::*;
@@ -32,6 +33,25 @@ fn a_wake_goes_home_again_after_one_that_a_restart_or_lag_sent_elsewhere() {
     assert_eq!(place(&fleet, TICK), "page-1");
     beat(&mut fleet, "page-3", 2);
     assert_eq!(place(&fleet, TICK), "page-3");
+}
+
+#[test]
+fn a_wake_goes_to_its_foothold_over_a_link_that_is_only_slow() {
+    let (mut catalog, mut fleet) = (Catalog::at(0), page_servers(3));
+    catalog.ok(move_home(None, "page-3"));
+    let mut entry = catalog.entry(DB);
+    entry.last_compute = Some("compute-1".into());
+    beat(&mut fleet, "compute-1", 1);
+    let conditions = [Condition::Recovering, Condition::Slow, Condition::Silent, Condition::Cut];
+    for (has_foothold, expected) in [(true, [true, true, false, false]), (false, [false; 4])] {
+        entry.row.extras.has_foothold = has_foothold;
+        let goes_home = conditions.map(|condition| {
+            fleet.reported(&"compute-1".into(), [(Far::Node("page-3".into()), condition)].into());
+            fleet.tick(TICK);
+            Placer::default().page_server(&fleet, &entry) == Some("page-3".into())
+        });
+        assert_eq!(goes_home, expected);
+    }
 }
 
 #[test]
