@@ -20,6 +20,8 @@ const LATER_WEIGHT: f32 = 0.25;
 const WRITE_WEIGHT: f32 = 0.1;
 /// A write of more pages is taken for a bulk job, which will land on others next time.
 const WRITE_PAGES_MAX: usize = 32;
+/// So are the writes of one lesson, once they have fetched so many. Each stale copy costs a check of its group.
+const WRITTEN_PAGES_MAX: usize = 2 * WRITE_PAGES_MAX;
 /// What a page gains from a statement of full weight. An eighth of a score goes with each session.
 const SCORE: f32 = 2048.0;
 const SCORE_MIN: u16 = 16;
@@ -34,6 +36,8 @@ pub struct Lesson {
     waits: Waits,
     /// How many of those only read.
     reads: usize,
+    /// How many of its pages were fetched for writes.
+    written_pages: usize,
     groups: BTreeSet<GroupKey>,
     pages: Vec<HotPage>,
     /// How many of them came from the hot set, and how many from groups.
@@ -54,6 +58,7 @@ impl Lesson {
             (false, ..FIRST_STATEMENTS) => 1.0,
             (false, _) => LATER_WEIGHT,
         };
+        let is_bulk = *writes && (pages.len() > WRITE_PAGES_MAX || self.written_pages >= WRITTEN_PAGES_MAX);
         let (mut groups, mut is_beyond_head) = (Vec::new(), false);
         for &page in pages {
             let is_in_snapshot = page.0 <= reader.snapshot.outline.page_count;
@@ -63,7 +68,8 @@ impl Lesson {
                 groups.extend(self.groups.insert(recalled.group).then_some(recalled.group));
                 *if recalled.was_hot { &mut self.known } else { &mut self.unknown } += 1;
             }
-            if !writes || pages.len() <= WRITE_PAGES_MAX {
+            if !is_bulk {
+                self.written_pages += usize::from(*writes && needs_group);
                 let clipping = recalled.and_then(|it| it.clipping).filter(|_| may_copy);
                 let page = HotPage { page, score: (weight * SCORE) as u16, clipping };
                 self.bytes += page.stored_bytes();
