@@ -15,6 +15,7 @@ use tidewell_layer_reader::{
     CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk, WholeSnapshot,
 };
 
+use crate::Forecast;
 use crate::expiry::Expiring;
 use crate::lesson::{Lesson, relearn};
 use crate::merge::BLOCKS_AT_REST;
@@ -192,6 +193,13 @@ impl Draft {
         self.shelf.unbind_own(&mut self.ledger).await?;
         self.ledger.rebind();
         Ok(())
+    }
+
+    /// Gives nothing for a head that will need another to settle it.
+    pub fn forecast(&self) -> Option<Forecast> {
+        let is_settled = self.epoch.extents().all(|extent| extent.object == self.id)
+            && !self.snapshot.table.deeper_than(BLOCKS_AT_REST);
+        is_settled.then(|| Forecast { snapshot: self.snapshot.clone(), start: self.start(), end: self.end() })
     }
 
     /// Uploads the large chunks so far. [`Self::finish`] does that too; this lets it overlap other work.

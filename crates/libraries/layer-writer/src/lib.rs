@@ -41,4 +41,4 @@ pub use signposts::SignpostWriter;
 pub use spool::Spool;
 pub use survey::{Trees, trees, wants_survey, with_signposts};
 pub use sweep::{Listing, delete_all_but, delete_database};
-pub use timeline::{Backlog, CHUNKS_MAX, Depth, Timeline, Upload};
+pub use timeline::{Backlog, CHUNKS_MAX, Depth, Forecast, Timeline, Upload};

@@ -5,11 +5,15 @@
 //! A failure delays only this database, unless the store itself is down. Nothing is trimmed or deleted on the word of a head that the catalog
 //! hasn't recorded.
 
+mod checks;
+
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use futures::FutureExt;
 use futures::future::{Either, select};
 use tidewell_core::{Generation, HeadRef, Position, Signposts, Timestamp};
 use tidewell_layer_format::{Error, Retention};
@@ -20,12 +24,12 @@ use tidewell_layer_writer::{
 use tidewell_wire::catalog::{Applied, Command, Premises};
 use tidewell_wire::page::PageError;
 use tidewell_wire::row::{Pin, PinPurpose, Row};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::failure::{RETRY_PAUSE, chore_error};
 use crate::schedule::{self, Chore, Standing};
 use crate::station::{Event, Station, Terms};
-use crate::vouching::Seals;
 
 /// How long a chore's reads may keep records waiting.
 const READS_TIME_MAX: Duration = Duration::from_secs(3);
@@ -243,6 +247,7 @@ impl<'a> Keeper<'a> {
         let (retention, premises) = self.retention(&pins).await;
         let (only_records, sent) = (depth == Depth::Log && lesson.is_none(), OnceLock::new());
         let upload = self.plan(depth, &retention, lesson);
+        let (tell, forecast) = oneshot::channel();
         let send = async {
             let late = async {
                 match only_records {
@@ -250,8 +255,9 @@ impl<'a> Keeper<'a> {
                     false => self.until_records_wait(|| Some(row.uploaded())).await,
                 }
             };
+            let head = timeline.upload_unless(upload, late, |forecast| _ = tell.send(forecast)).boxed();
             // The recorded head's garbage goes meanwhile. If that fails, it stays listed.
-            let (head, _) = tokio::join!(timeline.upload_unless(upload, late), self.delete_garbage(&pins));
+            let (head, _) = tokio::join!(head, self.delete_garbage(&pins));
             drop(turn);
             let head = head.ok_or(None)?.map_err(Some)?;
             sent.set(head.reference().position).ok();
@@ -270,8 +276,12 @@ impl<'a> Keeper<'a> {
             }
             Ok(())
         };
-        let mut head = match tokio::try_join!(send, vouch) {
-            Ok((head, ())) => head,
+        let read_ahead = async {
+            let Ok(forecast) = forecast.await else { return Ok(Ok(BTreeSet::new())) };
+            Ok(Box::pin(self.read_seals_ahead(forecast)).await)
+        };
+        let (mut head, read_ahead) = match tokio::try_join!(send, vouch, read_ahead) {
+            Ok((head, (), read_ahead)) => (head, read_ahead),
             Err(Some(error)) => return Err(error.into()),
             Err(None) => {
                 station.amend(|demands| demands.records_first = true);
@@ -280,7 +290,7 @@ impl<'a> Keeper<'a> {
         };
 
         let _awaited = station.database.verdict.awaited_checks.token();
-        let checked = Box::pin(self.check_seals(&head)).await;
+        let checked = Box::pin(async { self.check_seals(&head, read_ahead?).await }).await;
         if station.database.verdict.covered.lock().position < head.reference().position {
             // It then gets another upload, or a check by the next server that loads it.
             head.is_rough |= checked.is_err();
@@ -324,38 +334,6 @@ impl<'a> Keeper<'a> {
         }
         station.learn(Some(answer));
         Ok(checked?)
-    }
-
-    /// For a head that is about to be recorded. If no commit has come after it, its database may be quiet from now on.
-    async fn check_seals(&self, head: &Head) -> Result<(), Error> {
-        let Self { station, timeline, .. } = *self;
-        let seals = Seals { server: &station.server, database: &station.database, timeline, head };
-        let position = head.reference().position;
-        let check = async {
-            seals.cover_dropped_crown().await?;
-            match head.is_settled() && position == timeline.applied().position {
-                true => seals.cover(position).await?,
-                false => seals.cover_dropped_copies().await?,
-            }
-            seals.renew_saved_copies().await
-        };
-        tokio::select! {
-            biased;
-            checked = check => checked,
-            () = self.until_records_wait(|| Some(position)) => Ok(()),
-        }
-    }
-
-    /// Gives whether the check ended before it was `late`.
-    async fn check_recorded_seals(&self, late: impl Future<Output = ()>) -> Result<bool, Error> {
-        let Self { station, timeline, .. } = *self;
-        let Some(head) = &timeline.head() else { return Ok(true) };
-        let seals = Seals { server: &station.server, database: &station.database, timeline, head };
-        tokio::select! {
-            biased;
-            checked = Box::pin(seals.cover(head.reference().position)) => checked.map(|()| true),
-            () = late => Ok(false),
-        }
     }
 
     /// Has a head recorded, and gives the row and the bytes of records that are now uploaded. The caller passes the

@@ -71,6 +71,10 @@ pub struct Covered {
     /// A later checkpoint has this generation or a later one, and writes packs that aren't among these.
     pub generation: Generation,
     pub packs: BTreeSet<ObjectId>,
+    /// The position of the snapshot that the last check went through.
+    pub start: Position,
+    /// What the checks through that snapshot have read. Each piece was read after the last of these commits that it underlies.
+    pub pieces: Arc<BTreeSet<Extent>>,
 }
 
 impl Covered {

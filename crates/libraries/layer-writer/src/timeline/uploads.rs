@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tidewell_core::{DatabaseId, Generation, Position, TreeShape};
 use tidewell_layer_format::{Chunk, Error, Extent, GroupKey, Point, Records, Result, Retention, Sheet};
-use tidewell_layer_reader::{Head, Reader, Shelf, Snapshot, Span, Store};
+use tidewell_layer_reader::{Head, Reader, Shelf, Snapshot, Span, Store, WholeSnapshot};
 
 use super::strays::Strays;
 use super::{State, Timeline, Unuploaded};
@@ -56,6 +56,14 @@ impl Upload<'_> {
     pub(super) fn may_note_restore(&self, snapshot: &Snapshot) -> bool {
         self.is_past_0_3 || snapshot.outline.packs.iter().all(|pack| pack.owner.is_none())
     }
+}
+
+/// What a head that is on its way will hold. Its packs are in the store.
+pub struct Forecast {
+    pub snapshot: WholeSnapshot,
+    /// The positions of the snapshot, and of the last record.
+    pub start: Position,
+    pub end: Position,
 }
 
 /// What one point of a log is to hold.
@@ -118,20 +126,22 @@ impl State {
 impl Timeline {
     /// Uploads a successor to the recorded head. It may stop short of the applied position.
     pub async fn upload(&self, upload: Upload<'_>) -> Result<Head> {
-        self.upload_unless(upload, pending()).await.expect("it is never late")
+        self.upload_unless(upload, pending(), drop).await.expect("it is never late")
     }
 
-    /// The same, but it gives up if it has begun no write by the time that it is `late`.
+    /// The same, but it gives up if it has begun no write by the time that it is `late`. It `tells` of a head that is to be
+    /// settled before it sends that.
     pub async fn upload_unless(
         &self,
         upload: Upload<'_>,
         late: impl Future<Output = ()>,
+        tells: impl FnOnce(Forecast),
     ) -> Option<Result<Head>> {
         let (store, written) = self.attempt();
         let mut key = None;
         let head = tokio::select! {
             biased;
-            head = self.upload_to(store, upload, &mut key) => Some(head),
+            head = self.upload_to(store, upload, &mut key, tells) => Some(head),
             true = late.map(|()| written.is_empty()) => None,
         };
         if !matches!(head, Some(Ok(_))) {
@@ -142,7 +152,13 @@ impl Timeline {
         Some(head?.map(|head| Head { shelf: self.shelf.clone(), ..head }))
     }
 
-    async fn upload_to(&self, store: Store, upload: Upload<'_>, key: &mut Option<String>) -> Result<Head> {
+    async fn upload_to(
+        &self,
+        store: Store,
+        upload: Upload<'_>,
+        key: &mut Option<String>,
+        tells: impl FnOnce(Forecast),
+    ) -> Result<Head> {
         let (head, deleted_through) = {
             let state = self.state.lock();
             (state.head.clone(), state.deleted_through)
@@ -237,6 +253,7 @@ impl Timeline {
             });
         }
         chunks.for_each(|(end, chunk)| chunk.push_to(&mut draft, end, Draft::push_chunk));
+        draft.forecast().filter(|_| upload.depth == Depth::Settle).map(tells);
         self.finish(draft, upload).await
     }
 

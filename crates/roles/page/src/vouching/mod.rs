@@ -9,12 +9,14 @@
 //!
 //! A known loss is marked in the database's row, which stops its commits on any compute, and outlasts this process.
 
+mod dropped;
 mod look;
 mod questions;
 mod rescue;
 mod seals;
 pub mod suspects;
 mod unread;
+mod way;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +28,7 @@ use tidewell_wire::catalog::Command;
 use tidewell_wire::page::{PageError, Vouch, VouchForHeads};
 use tokio::time::sleep;
 
+pub use self::dropped::Dropped;
 use self::questions::{Questions, check, heads_of, present_objects};
 pub use self::seals::{Seals, check_commits};
 use crate::context::within;

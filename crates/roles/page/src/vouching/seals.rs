@@ -7,20 +7,21 @@
 //! the [rescue](super::rescue) saves what any cache has of it.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tidewell_core::{PageNo, Position, Suspect};
-use tidewell_layer_format::{Clipping, Error, Extent, GroupKey, ObjectId, Result};
-use tidewell_layer_reader::{Changed, Head, Object, Reader, Shelf, changed_pages};
-use tidewell_layer_writer::Timeline;
+use futures::stream::BoxStream;
+use tidewell_core::{Position, Suspect};
+use tidewell_layer_format::{Error, Extent, ObjectId, Result};
+use tidewell_layer_reader::{Head, Object, Reader, Shelf};
+use tidewell_layer_writer::{Forecast, Timeline};
 use tidewell_wire::page::{CheckCommits, PageError};
 use tidewell_wire::row::Row;
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
+use super::dropped::dropped_crown;
 use super::questions::check;
 use super::{PATIENCE, suspects};
 use crate::database::Database;
@@ -36,6 +37,8 @@ pub struct Seals<'a> {
     pub database: &'a Database,
     pub timeline: &'a Timeline,
     pub head: &'a Head,
+    /// What [`Self::read_for`] has read since its last commit.
+    pub read_ahead: BTreeSet<Extent>,
 }
 
 /// It outlasts the call, so a caller that asks again finds the work done.
@@ -57,7 +60,13 @@ pub async fn check_commits(
         if let Some(_turn) = turn_to_cover(&database, position).await {
             // The newest head, so that one check does for all who have queued meanwhile.
             let head = &timeline.head().unwrap_or(head);
-            let seals = Seals { server: &server, database: &database, timeline: &timeline, head };
+            let seals = Seals {
+                server: &server,
+                database: &database,
+                timeline: &timeline,
+                head,
+                read_ahead: BTreeSet::new(),
+            };
             seals.cover_in_turn().await.map_err(page_error)?;
         }
         Ok(suspects::all(&database).into_iter().collect())
@@ -75,12 +84,12 @@ async fn turn_to_cover(database: &Database, position: Position) -> Option<MutexG
     Some(database.verdict.covering.lock().await).filter(|_| is_wanted())
 }
 
-async fn reader_of(head: &Head) -> Result<Reader> {
+pub(super) async fn reader_of(head: &Head) -> Result<Reader> {
     Shelf { store: head.shelf.store.background(), ..head.shelf }.reader(head.root.epoch.snapshot).await
 }
 
 impl Seals<'_> {
-    fn covered(&self) -> Covered {
+    pub fn covered(&self) -> Covered {
         self.database.verdict.covered.lock().clone()
     }
 
@@ -93,98 +102,48 @@ impl Seals<'_> {
     }
 
     async fn cover_in_turn(&self) -> Result<()> {
-        let covered = self.covered();
+        let (covered, start) = (self.covered(), self.head.root.epoch.start.position);
         let read = async {
             let reader = reader_of(self.head).await?;
-            let lacking = reader.lacks_crown_pages().then(|| self.head.reference.hot_pages()).flatten();
-            let copies = reader.hot_copies(lacking).await;
-            let mut way = reader.way_to(self.changed(&reader, &covered).await?, &copies).await?;
-            way.extend(reader.snapshot.sheet_extents().into_values().filter(|&it| covered.is_after(it)));
-            self.read(way).await?;
-            Ok(reader.snapshot.own_packs().map(|pack| pack.id).collect())
+            let way = self.way(&reader, start..=self.head.reference.position).await?;
+            let sound = self.read(way).await?;
+            Ok(Some((reader.snapshot.own_packs().map(|pack| pack.id).collect(), sound)))
         };
-        let packs = match read.await {
-            // Nothing more can be found without what is damaged.
-            Err::<_, Error>(error) if error.is_damage() => {
-                self.database.verdict.reliance().hear_of(&error);
-                covered.packs
-            }
-            packs => packs?,
+        // Nothing more can be found without what is damaged.
+        let (packs, pieces) = match self.note_damage(read.await)? {
+            Some((packs, Some(sound))) if start == covered.start => (packs, &sound | &covered.pieces),
+            Some((packs, sound)) => (packs, sound.unwrap_or_default()),
+            None => (covered.packs, BTreeSet::new()),
         };
         self.rescue().await?;
         let (position, generation) = (self.head.reference.position, self.head.root.id.generation);
-        *self.database.verdict.covered.lock() = Covered { position, generation, packs };
+        *self.database.verdict.covered.lock() =
+            Covered { position, generation, packs, start, pieces: pieces.into() };
         Ok(())
     }
 
-    /// What the commits since the last check have changed, in its records or through checkpoints.
-    async fn changed(&self, reader: &Reader, covered: &Covered) -> Result<Changed> {
-        let (start, end) = (self.head.root.epoch.start.position, self.head.reference.position);
-        let pages = changed_pages(|at| self.timeline.view(at..=at), covered.position.max(start), end).await?;
-        let (snapshot, rows) = (&reader.snapshot, reader.snapshot.table.rows());
-        let groups = rows.filter(|&row| covered.is_after(snapshot.layer(row).extent)).map(|row| row.group);
-        Ok(Changed { pages: pages.into_iter().flatten().collect(), groups: groups.collect() })
-    }
-
-    /// Checks the changed groups of the pages of which this head drops a copy from the wake set or the hot set, or makes one stale.
-    pub async fn cover_dropped_copies(&self) -> Result<()> {
-        let Some(old) = self.timeline.head() else { return Ok(()) };
-        let is_folded = self.head.root.epoch.snapshot != old.root.epoch.snapshot;
-        let is_relearned = old.reference.hot_pages() != self.head.reference.hot_pages();
-        if !is_folded && !is_relearned {
-            return Ok(());
-        }
-        let work = async {
-            let (before, after) = tokio::try_join!(reader_of(&old), reader_of(self.head))?;
-            let covered = self.covered();
-            if covered.position < self.head.reference.position {
-                let hot = before.hot_copies(old.reference.hot_pages()).await;
-                let is_dropped =
-                    |copy: &Clipping| is_relearned || before.is_current(copy) && !after.is_current(copy);
-                let hot = hot.iter().filter(|(_, copy)| is_dropped(copy)).map(|(page, _)| *page);
-                let carried = before.snapshot.carried_pages().filter(|&page| !after.snapshot.carries(page));
-                let dropped = after.homes(Vec::from_iter(hot.chain(carried))).await?;
-                if !dropped.is_empty() {
-                    let Changed { pages, mut groups } = self.changed(&after, &covered).await?;
-                    groups.extend(after.homes(pages).await?.into_values());
-                    let groups = dropped.into_values().filter(|group| groups.contains(group));
-                    let blocks = groups.flat_map(|group| after.extents(group)).collect();
-                    self.read(blocks).await?;
-                    self.rescue().await?;
-                }
+    /// Reads what the check of this head's successor will need, and gives those pieces. That check is left to deal with damage.
+    pub async fn read_for(&self, Forecast { snapshot, start, end }: Forecast) -> Result<BTreeSet<Extent>> {
+        let read = async {
+            let before = reader_of(self.head).await?;
+            let after = Reader { snapshot: snapshot.into_inner(), ..before.clone() };
+            let (turn, mut pieces) =
+                (turn_to_cover(self.database, end).await, dropped_crown(&before, &after));
+            if turn.is_some() {
+                pieces.extend(self.way(&after, start..=end).await?);
             }
-            Ok(())
+            self.read_recorded(&mut pieces).await?.next().await.map_or(Ok(pieces), Err)
         };
-        self.note_damage(work.await)
-    }
-
-    /// Checks the upper and wide pages that this head drops from the wake set. Any earlier commit may lie below them.
-    pub async fn cover_dropped_crown(&self) -> Result<()> {
-        let is_folded = |old: &Head| self.head.root.epoch.snapshot != old.root.epoch.snapshot;
-        let Some(old) = self.timeline.head().filter(is_folded) else { return Ok(()) };
-        let work = async {
-            let (before, after) = tokio::try_join!(reader_of(&old), reader_of(self.head))?;
-            let crown = &after.snapshot.outline.crown;
-            let is_dropped = |page: &PageNo| before.snapshot.carries(*page) && !after.snapshot.carries(*page);
-            let dropped = crown.upper.iter().chain(&crown.wide).copied().filter(is_dropped);
-            let buckets = dropped.map(|page| GroupKey::bucket_of(page, after.size()));
-            let blocks = BTreeSet::from_iter(buckets.flat_map(|bucket| after.extents(bucket)));
-            if !blocks.is_empty() {
-                self.read(blocks).await?;
-                self.rescue().await?;
-            }
-            Ok(())
-        };
-        self.note_damage(work.await)
+        read.await.or_else(|error| if error.is_damage() { Ok(BTreeSet::new()) } else { Err(error) })
     }
 
     /// Gives back any other failure.
-    fn note_damage(&self, outcome: Result<()>) -> Result<()> {
+    pub(super) fn note_damage<T: Default>(&self, outcome: Result<T>) -> Result<T> {
         match outcome {
             Err(error) if error.is_damage() => self.database.verdict.reliance().hear_of(&error),
-            outcome => outcome?,
+            outcome => return outcome,
         }
-        Ok(())
+        Ok(T::default())
     }
 
     /// A checkpoint may have merged the block that a saved copy lies on. The recorded head still gives that page.
@@ -221,30 +180,38 @@ impl Seals<'_> {
         reader.save_copies(object, copies).await
     }
 
-    /// A pack that only this head has was uploaded just now, and no commit has built on it.
-    async fn read(&self, mut pieces: BTreeSet<Extent>) -> Result<()> {
-        let recorded = match self.timeline.head() {
-            Some(head) => head.shelf.lazy_reader(head.root.epoch.snapshot).await?.snapshot,
-            None => return Ok(()),
-        };
-        let packs = BTreeSet::from_iter(recorded.outline.packs.iter().map(|pack| pack.id));
+    /// A pack that only a later head has was uploaded just now, and no commit has built on it. So this leaves such pieces out,
+    /// and gives the failures of the rest.
+    async fn read_recorded(&self, pieces: &mut BTreeSet<Extent>) -> Result<BoxStream<'static, Error>> {
+        let mut packs = BTreeSet::new();
+        if let Some(head) = self.timeline.head() {
+            let recorded = head.shelf.lazy_reader(head.root.epoch.snapshot).await?.snapshot;
+            packs.extend(recorded.outline.packs.iter().map(|pack| pack.id));
+        }
         pieces.retain(|piece| packs.contains(&piece.object));
-        self.server.metrics.checked_bytes.inc_by(pieces.iter().map(|piece| u64::from(piece.length)).sum());
-        let mut failures = pin!(self.head.shelf.store.check_seals(self.database.id, Vec::from_iter(pieces)));
+        let unread = Vec::from_iter(pieces.difference(&self.read_ahead).copied());
+        self.server.metrics.checked_bytes.inc_by(unread.iter().map(|piece| u64::from(piece.length)).sum());
+        Ok(self.head.shelf.store.check_seals(self.database.id, unread).boxed())
+    }
+
+    /// Gives the pieces that the store has shown, unless one is damaged.
+    pub(super) async fn read(&self, mut pieces: BTreeSet<Extent>) -> Result<Option<BTreeSet<Extent>>> {
+        let (mut failures, mut is_sound) = (self.read_recorded(&mut pieces).await?, true);
         let mut damaged = BTreeSet::new();
         while let Some(failure) = failures.next().await {
             if !failure.is_damage() {
                 return Err(failure);
             }
+            is_sound = false;
             // The row has room for few suspects, and one has its whole object rescued.
             if failure.suspect().is_some_and(|suspect| damaged.insert(ObjectId::from(suspect))) {
                 self.database.verdict.reliance().hear_of(&failure);
             }
         }
-        Ok(())
+        Ok(is_sound.then_some(pieces))
     }
 
-    async fn rescue(&self) -> Result<()> {
+    pub(super) async fn rescue(&self) -> Result<()> {
         let Self { server, database, timeline, .. } = *self;
         if database.verdict.reliance().suspects.borrow().is_empty() {
             return Ok(());

@@ -13,7 +13,7 @@ const WIDE: &str = "CREATE TABLE wide (id INTEGER PRIMARY KEY, n, pad);
     INSERT INTO wide SELECT value, 0, randomblob(900) FROM generate_series(-5300, 6700)";
 const ONE_ROW: &str = "UPDATE wide SET n = 1 WHERE id = 680";
 /// Enough for a checkpoint when the database sleeps.
-const ANOTHER_TABLE: &str =
+pub const ANOTHER_TABLE: &str =
     "CREATE TABLE IF NOT EXISTS other (v); INSERT INTO other SELECT randomblob(300000)";
 
 /// The highest byte of the first slot's page number, in the block that these bytes end in. A hot set may have a copy of the
@@ -46,7 +46,7 @@ impl Shop<'_> {
     }
 
     /// The database is awake, and will find its page server's disk again.
-    async fn keep_one_page_server(&self) {
+    pub async fn keep_one_page_server(&self) {
         let server = self.node(&self.api.show(NAME).await["page_server"]);
         for other in self.lab.role("page").into_iter().filter(|it| *it != server) {
             self.api.post(&format!("nodes/{}/drain", self.lab.names(&[other])), json!({})).await;
@@ -196,6 +196,37 @@ fn no_branch_is_made_of_such_a_commit() {
         let branch = shop.api.call("POST", "databases", json!({"name": "twig", "from": {"database": NAME}}));
         assert_eq!(branch.await.expect_err("it would lose the commit with its parent").code, "DAMAGED");
     });
+}
+
+/// The block of row 680 is read for a branch, and then garbled. The named database commits to that row.
+async fn commit_after_a_branch(shop: &Shop<'_>, name: &str) {
+    let database = shop.api.database(NAME);
+    database.run(WIDE).await;
+    let row = shop.part_of_a_row("wide").await;
+    shop.api.evict(NAME).await;
+    shop.warm().await;
+    database.run("UPDATE wide SET n = 7 WHERE id = 680").await;
+    shop.keep_one_page_server().await;
+    shop.api.post("databases", json!({"name": "twig", "from": {"database": NAME}})).await;
+    shop.garble_only_the_block_of(&row).await;
+    shop.api.database(name).run(&format!("BEGIN; {ONE_ROW}; {ANOTHER_TABLE}; COMMIT")).await;
+    shop.api.call("POST", &format!("databases/{name}/suspend"), json!({})).await.ok();
+    if name != NAME {
+        shop.api.post(&format!("databases/{NAME}/rename"), json!({"name": "parent"})).await;
+        shop.api.post(&format!("databases/{name}/rename"), json!({"name": NAME})).await;
+    }
+    shop.until_quiet().await;
+    shop.require_the_row_and_no_more_commits().await;
+}
+
+#[test]
+fn a_check_for_a_branch_excuses_no_block_under_a_later_commit() {
+    play(PATIENT, async |shop| commit_after_a_branch(&shop, NAME).await);
+}
+
+#[test]
+fn nor_one_under_a_commit_of_the_branch() {
+    play(PATIENT, async |shop| commit_after_a_branch(&shop, "twig").await);
 }
 
 /// Each step makes a cache, or builds on one. No step empties one, so the page server has a commit's pages at its check.
