@@ -140,7 +140,7 @@ fn a_large_database_sits_out_a_short_spell_of_slow_links_and_leaves_a_long_one()
             set(fleet, Recovering);
             assert_eq!((pass(fleet, 2), needs(fleet)), (vec![], [vec![], vec![]]));
             set(fleet, Slow);
-            assert_eq!((pass(fleet, 4), needs(fleet)), (vec![], [vec![chore], vec![]]));
+            assert_eq!((pass(fleet, 19), needs(fleet)), (vec![], [vec![chore], vec![]]));
         }
         assert_eq!((pass(fleet, 2), needs(fleet)), (vec![name.into()], [vec![chore], vec![chore]]));
 

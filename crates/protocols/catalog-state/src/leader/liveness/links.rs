@@ -11,8 +11,8 @@ use super::{Liveness, Peer};
 use crate::leader::blame::{Census, measures};
 
 const CONGESTION_LINGERS: Duration = Duration::from_secs(2);
-/// About what a large database's requests lose when it moves to an empty cache. Slow links cost them less for that long.
-const SLOW_SPELL: Duration = Duration::from_secs(5);
+/// About as long as hot writers take to fill an empty cache. That can itself make a line slow, and a move would begin it again.
+const SLOW_SPELL: Duration = Duration::from_secs(20);
 
 impl Liveness {
     /// Takes in the links that came with a heartbeat. They are judged at the next tick.
