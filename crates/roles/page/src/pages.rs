@@ -90,7 +90,7 @@ async fn serve_each(
     let uncounted_max = (server.options.budget_bytes() / BUDGET_BYTES_AN_UNCOUNTED_PAGE) as usize;
     let group_room = (prefetched > 0 && earlier + prefetched > uncounted_max)
         .then(|| database.group_room.get_or_init(|| server.group_room.clone().into()));
-    let is_bulk = prefetched > uncounted_max || earlier > SESSION_PAGES_MAX || database.is_being_filled();
+    let is_bulk = prefetched > uncounted_max || earlier > SESSION_PAGES_MAX;
     let manner = |view: View| {
         let view = if request.wants_groups() { view.reading_whole_groups() } else { view };
         let view = if let Some(room) = group_room { view.holding_groups_in(Arc::clone(room)) } else { view };
