@@ -35,11 +35,11 @@ A page server that is busy with writers, and has no storm, still copies at full 
 
 ## The result
 
-These are single runs of [the row's command](cold-wakes-on-two-cores.md), on a busy machine. The changes weren't measured apart.
+These are release builds, in runs of [the row's command](cold-wakes-on-two-cores.md), on a busy machine. The changes weren't measured apart.
 
 | just after the set-up | 0.3.0 | 0.4.0 | now |
 | --- | --- | --- | --- |
-| idle nodes, ms of CPU a second | 96, 94 | 622 | 157 |
-| a calm wake on the page server, ms | 2.6, 3.2 | 9.8 | 2.9 |
+| idle nodes, ms of CPU a second | 96, 101 | 1,134, 1,035 | 175, 185 |
+| a calm wake on the page server, less that, ms | 3.3, 3.0 | 6.0, 6.0 | 3.4, 3.3 |
 
 **Tests.** `homes::storms` in the simulator, and those of `news.rs`, `gaps.rs`, `pace.rs` and the ranking. None shows the rule for a restart: in two scenes that we tried, the looks ended before a storm could hold them up.
