@@ -18,7 +18,8 @@ All figures are from four cores of a 32-core Xeon virtual machine under a load o
 | 44b444fa, which is 0.4.0 | 237, 237 | 6.9, 7.1; 9.4, 6.9 | 500, 528; 6.9; 2.07 |
 | 4e5b3c13, where [upkeep yields](upkeep.md) | 237, 306 | 6.1, 6.9; 6.1, 5.5 | 497, 516; 6.9; 2.07 |
 
-Those two rounds ran in turn. Earlier, under less load, 937884c9 held 333 twice, and 44b444fa 331 once. So the noise is as large as the differences, and **the 331 hasn't been shown.**
+Those two rounds ran in turn. Earlier, under less load, 937884c9 held 333 twice, and 44b444fa 331 once. So the noise here is as large as the differences.
+On an EPYC machine, a release build in which upkeep yields held 256, 256 and 216, against 937884c9's 291, 304 and 235. Other clusters ran beside some of those. **So the goal is missed, by 8 to 16%.**
 From 200 to 260 a second a wake now takes 6.0 to 7.5 ms, against 0.4.0's 7.8 to 9.7 and 0.3.0's 5.7 to 6.0. We didn't find what keeps it above 0.3.0's: the roles' shares are the same in both.
 
 ## What stands in the way
