@@ -47,6 +47,8 @@ One run of each build, on four cores of a saturated machine, with the default si
 
 That writer made few checkpoints. One of 8 GiB wasn't run. By the rule, its suspend or its first branch reads its whole index, 32 MiB at a time.
 
+[A later change](cheaper-checks.md) took some of this cost away.
+
 ## Left
 
 - An overflow page that is overwritten in place doesn't change its leaf, and nothing leads back to that.
