@@ -15,7 +15,8 @@
 //! | `store` | gets pieces of objects from memory, a warm-up, the tier or the store, and knows nothing of snapshots |
 //! | `scheduler` | gives reads their turns |
 //! | `budget` | shares out the memory |
-//! | `cache`, `plan`, `tasks`, `usage` | types that need nothing else here |
+//! | `cache`, `plan`, `tasks`, `usage` | types that need little else here |
+//! | `rounds` | counts the rounds of the store that a first page takes |
 
 mod budget;
 mod cache;

@@ -15,7 +15,6 @@ use tidewell_layer_reader::{
     CacheKey, Head, Key, Reader, Shelf, Snapshot, Store, StoredChunk, WholeSnapshot,
 };
 
-use crate::Forecast;
 use crate::expiry::Expiring;
 use crate::lesson::{Lesson, relearn};
 use crate::merge::BLOCKS_AT_REST;
@@ -49,6 +48,14 @@ pub(crate) struct Draft {
     /// The same for chunks too large for the head. They pass the tier by, since this server has their records in memory.
     large_chunks: Vec<(ObjectId, Bytes)>,
     inline_chunks: Vec<(Extent, Bytes)>,
+}
+
+/// What a head that is on its way will hold. Its packs are in the store.
+pub struct Forecast {
+    pub snapshot: WholeSnapshot,
+    /// The positions of the snapshot, and of the last record.
+    pub start: Position,
+    pub end: Position,
 }
 
 impl Draft {

@@ -31,6 +31,7 @@ mod wake_set;
 
 pub use audit::Audit;
 pub use discover::{Candidate, Packs, borrowed_by, discover, is_undercut};
+pub use draft::Forecast;
 pub use fork::{Import, branch, confirm_pieces, copy_to};
 pub use large::{LargeWriter, makes_every_page};
 pub use lesson::Lesson;
@@ -41,4 +42,4 @@ pub use signposts::SignpostWriter;
 pub use spool::Spool;
 pub use survey::{Trees, trees, wants_survey, with_signposts};
 pub use sweep::{Listing, delete_all_but, delete_database};
-pub use timeline::{Backlog, CHUNKS_MAX, Depth, Forecast, Timeline, Upload};
+pub use timeline::{Backlog, CHUNKS_MAX, Depth, Timeline, Upload};

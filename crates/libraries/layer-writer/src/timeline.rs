@@ -33,7 +33,7 @@ use tidewell_layer_reader::{
 };
 
 use self::strays::Strays;
-pub use self::uploads::{CHUNKS_MAX, Depth, Forecast, Upload};
+pub use self::uploads::{CHUNKS_MAX, Depth, Upload};
 use crate::checkpoint::Images;
 
 /// A span of records is closed at this size before it is packed, which bounds a checkpoint and a read of history.

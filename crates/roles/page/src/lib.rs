@@ -12,7 +12,7 @@
 //! | `pages`, `changes`, `history`, `playbooks`, `wakes` | answer other nodes' calls | |
 //! | `keeper`, `remains`, `ingest`, `onward`, `fills` | a database's uploads, deletions and records; the pages that follow a read, and those of a fill | |
 //! | `station`, `reads`, `reports`, `reclaim`, `purges` | what a keeper or a read needs of the server; work on all databases | |
-//! | `vouching`, `lessons`, `loans`, `survey` | keep a database's objects confirmed, and its hot set, loans and signposts current | |
+//! | `vouching`, `lessons`, `loans`, `survey`, `awake` | keep a database's objects confirmed, and its hot set, loans, signposts and share of the tier current | |
 //! | `damage` | tells damage from a read that came too late | |
 //! | `server` | lists the attached databases, and follows their rows | `Server` |
 //! | `guests` | the databases that it only reads, while the catalog is silent | `Guests` |

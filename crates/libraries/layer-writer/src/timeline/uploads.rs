@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tidewell_core::{DatabaseId, Generation, Position, TreeShape};
 use tidewell_layer_format::{Chunk, Error, Extent, GroupKey, Point, Records, Result, Retention, Sheet};
-use tidewell_layer_reader::{Head, Reader, Shelf, Snapshot, Span, Store, WholeSnapshot};
+use tidewell_layer_reader::{Head, Reader, Shelf, Snapshot, Span, Store};
 
 use super::strays::Strays;
 use super::{State, Timeline, Unuploaded};
-use crate::draft::{Draft, INLINE_LOG_BYTES};
+use crate::draft::{Draft, Forecast, INLINE_LOG_BYTES};
 use crate::lesson::Lesson;
 use crate::merge::{self, BLOCKS_AT_REST};
 
@@ -56,14 +56,6 @@ impl Upload<'_> {
     pub(super) fn may_note_restore(&self, snapshot: &Snapshot) -> bool {
         self.is_past_0_3 || snapshot.outline.packs.iter().all(|pack| pack.owner.is_none())
     }
-}
-
-/// What a head that is on its way will hold. Its packs are in the store.
-pub struct Forecast {
-    pub snapshot: WholeSnapshot,
-    /// The positions of the snapshot, and of the last record.
-    pub start: Position,
-    pub end: Position,
 }
 
 /// What one point of a log is to hold.
