@@ -47,3 +47,4 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [Failures that nobody had explained](unexplained-failures.md)
 - [Tests that waited, or died, for no known reason](waiting-tests.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time went in 0.4.0](where-the-time-went-in-0.4.0.md)

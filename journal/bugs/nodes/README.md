@@ -8,6 +8,8 @@
 - [A drain never ended while kept streams were busy](bug-drain-never-ends-under-short-requests.md)
 - [A drained node showed no databases before it could be stopped](bug-drained-node-shows-no-databases-too-soon.md)
 - [A compute whose folder was emptied could no longer spill](bug-emptied-compute-folder-fails-until-restart.md)
+- [A hiccup of half a second moved a compute's warm writers](bug-hiccup-moves-warm-writers.md)
+- [Hot writers stayed on a full compute](bug-hot-writers-stay-on-a-full-compute.md)
 - [A gateway ended when it started on a new, full disk](bug-new-folder-on-a-full-disk.md)
 - [A new node took the cluster for one of 0.3.0](bug-new-node-takes-the-cluster-for-an-old-one.md)
 - [Restarting a drained compute left writes in doubt](bug-restart-of-a-drained-compute-leaves-writes-in-doubt.md)
@@ -24,3 +26,4 @@
 - [After an upgrade of the C library, a node could not start again in place](bug-upgrade-of-libc-stops-a-restart.md)
 - [Refused wakes were told to return too soon](bug-wake-refusals-give-too-short-a-hint.md)
 - [Wakes were slow after a node died in a storm](bug-wakes-are-slow-after-a-death-in-a-storm.md)
+- [Wakes left their footholds for a link that had lately been slow](bug-wakes-leave-their-footholds-for-a-slow-link.md)

@@ -24,7 +24,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [libSQL's embedded replica damages its own file (open)](bug-libsqls-replica-damages-its-own-file.md)
 - [Lone settings ended with their stream (open in part)](bug-lone-settings-end-with-their-stream.md)
 - [Over 256 cancelled requests end a connection of HTTP/2 (open)](bug-many-cancelled-requests-end-a-connection.md)
-- [Missed leaves cost more now and then (open)](bug-missed-leaves-cost-more-now-and-then.md)
 - [A move for balance strands a database](bug-move-strands-a-database.md)
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
@@ -66,7 +65,6 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [Python's threads abort each other (open)](bug-sqlalchemy-threads-abort-each-other.md)
 - [SQLAlchemy's replica stopped after a few writes](bug-sqlalchemys-replica-stops-after-a-few-writes.md)
 - [A stopping gateway fails a few writes on WebSockets (open)](bug-stopping-gateway-fails-socket-writes.md)
-- [A suspend gives up on a slow store (open)](bug-suspend-gives-up-on-a-slow-store.md)
 - [After a power cut, a take-over waits for a log node that doesn't return](bug-take-over-waits-for-a-dead-log-node.md)
 - [Writes that had timed out kept the lock behind HAProxy (open in part)](bug-timed-out-writes-keep-the-lock-behind-haproxy.md)
 - [Two log disks that go back lose commits with no report](bug-two-old-log-disks-lose-commits.md)

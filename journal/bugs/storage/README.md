@@ -1,6 +1,7 @@
 # Pages, uploads and the store
 
 - [A proxy's 404 was taken for damage](bug-a-proxys-404-is-taken-for-damage.md)
+- [An awake writer waited for the store after its neighbours woke](bug-awake-writer-waits-for-the-store.md)
 - [A branch committed on a loss that another page server knew of](bug-branch-commits-on-a-loss-that-another-server-knows.md)
 - [A branch whose gateway died held all of its parent](bug-branch-of-a-dead-gateway-holds-all-of-its-parent.md)
 - [Branches made at once passed a page server's budget](bug-branches-pass-the-page-servers-budget.md)
@@ -17,17 +18,23 @@
 - [A dead connection to the store held up every call but a read](bug-dead-connections-hold-up-all-but-reads.md)
 - [Uploads that kept failing passed for progress](bug-failing-uploads-pass-for-progress.md)
 - [The first `VACUUM` read garbled free pages](bug-first-vacuum-reads-garbled-free-pages.md)
+- [Half of a cold writer's backlog gathered no leaves](bug-half-of-a-backlog-gathers-no-leaves.md)
 - [A database that an old copy of the bucket lacks still takes commits](bug-headless-database-takes-commits.md)
 - [A database without its head waited for log disks that were given up](bug-headless-database-waits-for-given-up-log-nodes.md)
 - [A hung cache disk stopped reads](bug-hung-cache-disk-stops-reads.md)
 - [A hung large upload outlasted its 20 s beside other transfers](bug-hung-large-upload-outlasts-its-limit.md)
+- [One database's hung reads kept other cold writers waiting](bug-hung-reads-take-all-room.md)
 - [Hung uploads excused each other](bug-hung-uploads-excuse-each-other.md)
 - [Uploads that hung raised no alert](bug-hung-uploads-raise-no-alert.md)
 - [Another large transaction's manifest passed for the right one](bug-large-manifest-of-another-transaction-is-taken.md)
 - [Checkpoints took a page server past a small budget](bug-large-update-passes-a-page-servers-budget.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
+- [A list of twenty rows was taken for a scan](bug-list-is-taken-for-a-scan.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
+- [Looks at footholds slowed a storm, and hid in its baseline](bug-looks-at-footholds-slow-a-storm.md)
 - [A lost large upload stopped all uploads](bug-lost-large-upload-stops-uploads.md)
+- [A session's many guesses lost their maps](bug-many-guesses-lose-their-maps.md)
+- [A fill began again and again in a full cache](bug-missed-leaves-cost-more-now-and-then.md)
 - [A missing volume stopped uploads when its history expired](bug-missing-history-stops-uploads-when-it-expires.md)
 - [Missing signposts failed every copy](bug-missing-signposts-fail-copies.md)
 - [A new cluster refused a store with short listing pages](bug-new-cluster-refuses-a-short-listing-page.md)
@@ -55,9 +62,11 @@
 - [A slow store had large commits refused](bug-slow-store-refuses-large-commits.md)
 - [A slow store stopped pledges](bug-slow-store-stops-catalog-pledges.md)
 - [Slow wakes of large databases passed a page server's budget](bug-slow-wakes-pass-the-page-servers-budget.md)
+- [A slow writer never got the disk cache](bug-slow-writer-never-gets-the-disk-cache.md)
 - [A very small page server couldn't serve a wake while uploads failed](bug-small-page-server-cannot-replay-without-uploads.md)
 - [A stalled scratch disk hung a compute's writer, and a page server's checkpoints](bug-stalled-scratch-disk-hangs.md)
 - [A restore whose reads hung wasn't refused](bug-stuck-restore-is-not-refused.md)
+- [A suspend gave up on a slow store](bug-suspend-gives-up-on-a-slow-store.md)
 - [A suspend waited for a page server that couldn't read the head](bug-suspend-waits-for-an-unreadable-head.md)
 - [Under systemd, nodes never saw new keys for the store](bug-systemd-unit-never-sees-new-store-keys.md)
 - [A proxy's 200 passed for a finished upload](bug-unfinished-upload-counts-as-complete.md)

@@ -9,6 +9,7 @@
 - [The blobs' slow commits, and the copies on a message's way](copies-on-the-way.md)
 - [A crowd of readers](crowds.md)
 - [Knowing that a log disk is old](disk-stamps.md)
+- [A cold writer fetches each group once](each-group-once.md)
 - [SQLite on fibers](fibers.md)
 - [Hot writers after a zone's loss](hot-writers-after-a-zones-loss.md)
 - [Hot writers: differences between pages](hot-writers.md)

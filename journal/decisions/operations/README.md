@@ -10,6 +10,7 @@
 - [Failed dumps, local time, the bucket's name and the chart](misreads-and-unsafe-defaults.md)
 - [An old cluster is raised to version 8 as it opens](opening-an-old-cluster.md)
 - [Admitting requests by their wait](overload.md)
+- [Placing and moving writers by their load](placing-writers-by-load.md)
 - [Promises that changed, and pages that disagreed](promises-that-changed.md)
 - [A compute that has ended in order is retired unasked](retiring-a-compute-that-has-ended.md)
 - [Credentials and methods for each role](roles.md)

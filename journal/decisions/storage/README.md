@@ -3,6 +3,7 @@
 - [Taking store requests out of a branch](branch-latency.md)
 - [What a branch holds of its ancestors](branch-loans.md)
 - [Hundreds of branches a second](cheap-branches.md)
+- [The same check of seals for fewer trips and bytes](cheaper-checks.md)
 - [One rule for damage under a commit](checking-under-commits.md)
 - [Checkpoints, history and deletion](checkpoints-and-history.md)
 - [The compute's page cache: one image for each page, in a map for each database](compute-page-cache.md)

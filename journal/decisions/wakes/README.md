@@ -1,9 +1,11 @@
 # Wakes
 
 - [Admitting wakes in one place](admission.md)
+- [Awake databases keep their pages](awake-databases-keep-their-pages.md)
 - [Wakes share their messages](batched-wakes.md)
 - [Choosing a foothold by the first page's longest chain](choosing-a-foothold.md)
 - [What the slowest cold sessions wait for](cold-sessions.md)
+- [Cold wakes on two cores](cold-wakes-on-two-cores.md)
 - [Where a commit waits during a storm](commits-beside-wakes.md)
 - [The disk tier: keep the bytes, and predict less](disk-tier.md)
 - [Few peers for each node, however large the fleet](few-peers.md)
@@ -17,6 +19,7 @@
 - [Placing wakes, and refusing them](hot-spots.md)
 - [A cold join](joins.md)
 - [Lanes: nothing fetched ahead delays an awaited read](lanes.md)
+- [Bytes are saved only on a link that is measured to be narrow](narrow-links.md)
 - [Overflow chains in the layout](overflow-chains.md)
 - [What each predictor gains, and long statements](predictors.md)
 - [One scheduler for the store's reads](read-scheduler.md)
@@ -29,5 +32,7 @@
 - [On a full link, a cold prefetch reads slots first](slots-first.md)
 - [One store client](store-client.md)
 - [Laying pages out in tree order](tree-order.md)
+- [The trips of an idle database's sessions](trips-of-idle-sessions.md)
+- [Upkeep yields to a storm](upkeep.md)
 - [What a wake costs](wake-cost.md)
 - [What limits wakes a second](wake-rate.md)
