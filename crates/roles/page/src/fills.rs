@@ -61,15 +61,18 @@ pub async fn serve(
     request: &ReadPages,
     replies: &Arc<Replies<ReadPages>>,
 ) -> Result<(), PageError> {
-    database.note_fill();
+    // A scan opens groups too. If that counted, a reader could put off the check of seals for ever.
+    let opens_groups = request.class != ReadClass::Background;
+    if !opens_groups {
+        database.note_fill();
+    }
     let mut by_end = BTreeMap::<_, BTreeMap<_, _>>::new();
     for &(page, position) in &request.pages {
         by_end.entry(request.unchanged_until.max(position)).or_default().insert(page, position);
     }
     for (end, positions) in by_end {
         let start = *positions.values().max().expect("it has a page");
-        let (server, database) = (server.clone(), database.clone());
-        let (replies, opens_groups) = (replies.clone(), request.class != ReadClass::Background);
+        let (server, database, replies) = (server.clone(), database.clone(), replies.clone());
         let fill = &Arc::new(Fill { server, database, replies, positions, opens_groups });
         let send = |view: View| fill.clone().send_all(view.in_class(request.class).reading_whole_groups());
         within(request.patience, &fill.server, with_view(&fill.server, &fill.database, start..=end, send))

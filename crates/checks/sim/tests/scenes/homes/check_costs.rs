@@ -128,6 +128,24 @@ fn a_writer_that_is_being_filled_is_checked_only_afterwards() {
     });
 }
 
+/// A scan asks for the top pages of groups, as a writer does before its fill.
+#[test]
+fn a_database_that_is_only_scanned_is_checked_meanwhile() {
+    play(&["page=--warm-mb=0", "page=--upload-age-ms=1000", "compute=--cache-mb=8"], async |shop| {
+        let database = shop.api.database(NAME);
+        shop.lab.store_faults(json!({"latency_ms": [5, 5], "error_rate": 0.0})).await;
+        database.run("CREATE TABLE t AS SELECT zeroblob(900) AS x FROM generate_series(1, 30000)").await;
+        shop.api.evict(NAME).await;
+        let before = shop.checked_bytes().await;
+        shop.update_and(MORE[0]).await;
+        for _ in 0..12 {
+            assert_eq!(database.value("SELECT sum(length(x)) FROM t").await, 900 * 30_000);
+            sleep_ms(500).await;
+        }
+        assert!(shop.checked_bytes().await > before);
+    });
+}
+
 /// A checkpoint makes such copies stale, and has the group of each checked.
 #[test]
 fn a_writer_of_random_keys_leaves_few_of_their_leaves_in_the_hot_set() {
