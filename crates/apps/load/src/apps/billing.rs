@@ -15,7 +15,7 @@ pub const APPLICATION: Application = Application {
     text_times: true,
     spelling: ("", '"'),
     keeps_stream: true,
-    bytes_a_user: 52_000,
+    bytes_a_user: 58_000,
     items: "invoice",
     scanned: ("audit", "change"),
     tables,

@@ -15,7 +15,7 @@ pub const APPLICATION: Application = Application {
     text_times: false,
     spelling: ("", '"'),
     keeps_stream: false,
-    bytes_a_user: 39_000,
+    bytes_a_user: 49_000,
     items: "message",
     scanned: ("message", "body"),
     tables,

@@ -17,7 +17,7 @@ pub const APPLICATION: Application = Application {
     text_times: true,
     spelling: ("", '`'),
     keeps_stream: true,
-    bytes_a_user: 33_000,
+    bytes_a_user: 39_500,
     items: "Assignments",
     scanned: ("Submissions", "answer"),
     tables,
