@@ -12,8 +12,8 @@ use crate::{PageNo, checksum};
 
 /// Pages are compared a word at a time. An unchanged word ends a range, since it outweighs a step.
 const WORD: usize = 8;
-/// Most of a page is unchanged, and is skipped in strides this long.
-const STRIDE: usize = 64;
+/// Most of a page is unchanged, and is skipped in strides this long. Comparing longer ones would be a call.
+const STRIDE: usize = 32;
 /// Or in leaps this long, by the C library, which uses the processor's widest instructions.
 const LEAP: usize = 512;
 /// An insertion into an array of small slots shifts its tail by about this much.
@@ -97,12 +97,7 @@ fn common_prefix(a: &[u8], b: &[u8]) -> usize {
         at += LEAP;
     }
     while let (Some(a), Some(b)) = (a[at..].first_chunk::<STRIDE>(), b[at..].first_chunk::<STRIDE>()) {
-        // With no early exit this compiles to a few vector instructions, where `==` would be a call.
-        let mut differing = 0;
-        for index in 0..STRIDE {
-            differing |= a[index] ^ b[index];
-        }
-        if differing != 0 {
+        if a != b {
             break;
         }
         at += STRIDE;

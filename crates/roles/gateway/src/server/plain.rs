@@ -53,13 +53,15 @@ pub fn sort(received: &[u8], domain: &str) -> Sorted {
     }
 }
 
-fn values<'a>(request: &httparse::Request<'_, 'a>, name: &'static str) -> impl Iterator<Item = &'a [u8]> {
-    let named = request.headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
-    named.map(|header| header.value)
+fn values<'a>(headers: &[httparse::Header<'a>], name: &'static str) -> impl Iterator<Item = &'a [u8]> {
+    headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value)
 }
 
 fn recognise(received: &[u8], request: &httparse::Request, head_bytes: usize, domain: &str) -> Option<Plain> {
-    let all = |name| values(request, name);
+    // Most of the names that are looked for are absent, and their lengths alone show that.
+    let length_bit = |name: &str| 1u64.rotate_left(name.len() as u32);
+    let lengths = request.headers.iter().fold(0, |lengths, header| lengths | length_bit(header.name));
+    let all = |name| values(if lengths & length_bit(name) == 0 { &[] } else { request.headers }, name);
     let path = request.path?;
     let is_plain = (request.method, request.version) == (Some("POST"), Some(1))
         && path.starts_with('/')
