@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use tidewell_core::{Incarnation, NodeName, Timestamp};
-use tidewell_wire::balance::SMALL_DATABASE_BYTES;
 use tidewell_wire::fleet::{NodeInfo, Role};
 use tidewell_wire::links::Condition;
 use tidewell_wire::row::{Member, Process, Row, Segment};
 
 use super::choice::PRESSURE_HIGH;
+use super::outlook::{Outlook, is_large};
 use super::{Liveness, Standing};
 use crate::Entry;
 
@@ -52,11 +52,10 @@ impl Chore {
 
 pub fn chores(entry: &Entry, fleet: &Liveness, now: Timestamp) -> Vec<Chore> {
     let row = &entry.row;
-    // A large database would start cold on another node, so it sits out a short spell of slow links.
+    // A hot writer would have to fill another node's cache, so it sits out a short spell of slow links.
+    let is_hot = || is_large(row) && matches!(Outlook::of(entry, Role::Compute), Outlook::Heavy(_));
     let standing_of = |node: &NodeName, incarnation| match fleet.standing(node, incarnation) {
-        Standing::Leaving if entry.size_bytes() > SMALL_DATABASE_BYTES && fleet.is_in_slow_spell(node) => {
-            Standing::Fine
-        }
+        Standing::Leaving if fleet.is_in_slow_spell(node) && is_hot() => Standing::Fine,
         standing => standing,
     };
     let standing = |process: &Process| standing_of(&process.node, Some(process.incarnation));

@@ -134,7 +134,7 @@ pub struct Liveness {
     congested_until: Duration,
     silent_zone: Option<String>,
     to_review: BTreeSet<NodeName>,
-    /// The nodes that were drained for slow links too lately to tell that from a hiccup, and until when.
+    /// How much longer each node with bad links may be drained for slow ones, before that counts as more than a hiccup.
     slow_spells: BTreeMap<NodeName, Duration>,
     /// The measures are out of date.
     must_blame: bool,
@@ -369,7 +369,7 @@ impl Liveness {
         if std::mem::take(&mut self.must_blame) {
             tick.reweighed = self.blame();
         }
-        self.end_slow_spells();
+        self.count_slow_spells(elapsed);
         tick.to_review = std::mem::take(&mut self.to_review);
         tick
     }

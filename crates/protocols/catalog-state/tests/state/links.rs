@@ -118,13 +118,14 @@ fn a_replaced_compute_loses_its_databases_and_gets_none_until_its_links_have_rec
 }
 
 #[test]
-fn a_large_database_sits_out_a_short_spell_of_slow_links_and_leaves_a_long_one() {
+fn only_a_hot_writer_sits_out_slow_links_and_only_for_a_while_even_if_they_flap() {
     let mut catalog = Catalog::at(0);
     catalog.ok(catalog.wake(DB));
-    let (small, mut large) = (catalog.entry(DB), catalog.entry(DB));
-    large.row.page_count = 1 << 20;
+    let (mut light, mut hot) = (catalog.entry(DB), catalog.entry(DB));
+    (light.row.page_count, hot.row.page_count, hot.row.usage) =
+        (1 << 20, 1 << 20, crate::placement::HOT_USAGE);
     for (name, chore) in [("compute-1", Chore::Vacate), ("page-1", Chore::AssignPageServer)] {
-        let needs = |fleet: &Liveness| [&small, &large].map(|entry| chores(entry, fleet, catalog.now));
+        let needs = |fleet: &Liveness| [&light, &hot].map(|entry| chores(entry, fleet, catalog.now));
         let set = |fleet: &mut Liveness, condition| report(fleet, &[(name, condition, "log-1 log-2 log-3")]);
         // Gives the nodes whose rows are reviewed meanwhile.
         let pass = |fleet: &mut Liveness, seconds| {
@@ -137,12 +138,16 @@ fn a_large_database_sits_out_a_short_spell_of_slow_links_and_leaves_a_long_one()
         };
         let fleet = &mut fleet(4);
         for _ in 0..2 {
-            set(fleet, Recovering);
-            assert_eq!((pass(fleet, 2), needs(fleet)), (vec![], [vec![], vec![]]));
-            set(fleet, Slow);
-            assert_eq!((pass(fleet, 19), needs(fleet)), (vec![], [vec![chore], vec![]]));
+            for _ in 0..2 {
+                set(fleet, Recovering);
+                assert_eq!((pass(fleet, 2), needs(fleet)), (vec![], [vec![], vec![]]));
+                set(fleet, Slow);
+                assert_eq!((pass(fleet, 9), needs(fleet)), (vec![], [vec![chore], vec![]]));
+            }
+            assert_eq!((pass(fleet, 3), needs(fleet)), (vec![name.into()], [vec![chore], vec![chore]]));
+            fleet.reported(&name.into(), Default::default());
+            pass(fleet, 2);
         }
-        assert_eq!((pass(fleet, 2), needs(fleet)), (vec![name.into()], [vec![chore], vec![chore]]));
 
         // A cut ends the spell at once.
         for condition in [Recovering, Slow, Cut] {

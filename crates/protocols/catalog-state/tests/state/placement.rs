@@ -16,7 +16,7 @@ use crate::*;
 const HOT_A_SHARE: usize = 10;
 const ORDINARY_A_HOT: usize = 6;
 /// A minute of a writer of 2 MB/s.
-const HOT_USAGE: Usage = Usage {
+pub const HOT_USAGE: Usage = Usage {
     active_us: 30_000_000,
     cpu_us: 12_000_000,
     wakes: 1,

@@ -54,12 +54,21 @@ impl Liveness {
 
     /// Whether its work is to move only for slow links, which may yet prove to be a hiccup.
     pub fn is_in_slow_spell(&self, name: &NodeName) -> bool {
-        self.slow_spells.contains_key(name) && self.peer(name).is_some_and(|peer| peer.state.takes_work())
+        let is_only_slow = |peer: &Peer| peer.measure == Some(Measure::Drained) && peer.state.takes_work();
+        self.slow_spells.get(name).is_some_and(|left| !left.is_zero())
+            && self.peer(name).is_some_and(is_only_slow)
     }
 
-    pub(super) fn end_slow_spells(&mut self) {
-        let ended = self.slow_spells.extract_if(.., |_, until| *until <= self.age);
-        self.to_review.extend(ended.map(|(name, _)| name));
+    /// Slow stretches add up until the links have recovered, so a line that flaps keeps no database for ever.
+    pub(super) fn count_slow_spells(&mut self, elapsed: Duration) {
+        self.slow_spells.retain(|name, left| {
+            let measure = self.peers.get(name).and_then(|peer| peer.measure);
+            if measure == Some(Measure::Drained) && !left.is_zero() {
+                *left = left.saturating_sub(elapsed);
+                self.to_review.extend(left.is_zero().then(|| name.clone()));
+            }
+            measure.is_some()
+        });
     }
 
     /// Gives the nodes whose measures have changed.
@@ -101,10 +110,10 @@ impl Liveness {
             let old = std::mem::replace(&mut peer.measure, measures.remove(name));
             if old != peer.measure {
                 reweighed.insert(name.clone());
-                match peer.measure == Some(Measure::Drained) && old < peer.measure {
-                    true => self.slow_spells.insert(name.clone(), self.age + SLOW_SPELL),
-                    false => self.slow_spells.remove(name),
-                };
+                let left = self.slow_spells.entry(name.clone()).or_insert(SLOW_SPELL);
+                if peer.measure > Some(Measure::Drained) {
+                    *left = Duration::ZERO;
+                }
                 self.to_review
                     .extend((old.max(peer.measure) > Some(Measure::PassedOver)).then(|| name.clone()));
                 self.rings = Default::default();
