@@ -52,6 +52,7 @@
 - [A restore left a stale hot set](bug-restore-leaves-a-stale-hot-set.md)
 - [A restore to damaged history stopped every later upload](bug-restore-to-damaged-history-stops-uploads.md)
 - [A restored branch gave back packs that it used](bug-restored-branch-gives-back-packs-that-it-uses.md)
+- [Scans put off the check of seals](bug-scans-put-off-the-check-of-seals.md)
 - [A second restore to one position skipped its rehearsal](bug-second-restore-skips-its-rehearsal.md)
 - [A commit to a leaf that was read alone went with the tier](bug-single-leaves-are-not-saved.md)
 - [A restore was refused if its rehearsal took over 25 s](bug-slow-rehearsal-refuses-a-restore.md)

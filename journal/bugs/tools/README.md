@@ -7,5 +7,6 @@
 - [The console changed more than its user had](bug-console-changes-more-than-the-user.md)
 - [The benchmarks of idle databases sometimes measured residents](bug-idle-benchmarks-measured-residents.md)
 - [The scene of late reads raced the leader's verdict](bug-late-reads-scene-races-a-verdict.md)
+- [Three tests of restores raced the disk tier](bug-restore-tests-race-the-tier.md)
 - [A stored cluster got its store's old port](bug-stored-cluster-gets-its-stores-old-port.md)
 - [The test kit took a dying node for a dead one](bug-test-kit-takes-a-dying-node-for-dead.md)

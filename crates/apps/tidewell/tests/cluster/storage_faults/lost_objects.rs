@@ -87,7 +87,8 @@ async fn restore_after_damage(later: &str, ingest_mb: u32) -> (Cluster, Value) {
             flip_a_bit(&cluster, &object.location, |length| length / 2).await;
         }
     }
-    cluster.kill(&server).await;
+    // The scan may have left a sound copy of the block on its disk.
+    cluster.wipe(&server).await;
     shop.run("UPDATE t SET x = randomblob(500)").await;
     shop.run(later).await;
     cluster.restart(&server).await;
