@@ -20,7 +20,7 @@ One second of rows touches 86% of the groups, and two seconds 98%. So no order l
 
 ## The design
 
-1. A miss of a database that keeps missing joins a *line*, which leaves in batches in the order of the tree. If half of a page's absent children wait, the rest go with them.
+1. A miss of a database that keeps missing joins a *line*, which leaves in batches in the order of the tree. If it holds several requests and half of a page's absent children, the rest go with them.
 2. The page server reads a batch's neighbouring blocks in *bundles* of up to 1 MiB. Checkpoints write in the order of the tree, so each level of a stack takes one request for a whole batch.
 3. When an interior page arrives, the compute asks for one child. If that is a leaf, the fill takes the siblings at once, and not after the request's other 184 pages.
 4. An *open* group keeps a share of a room until the fill has had it. One with a single block may go to the tier instead, the oldest first, while the fill takes the latest. Further groups wait for the room.

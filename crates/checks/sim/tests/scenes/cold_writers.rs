@@ -59,18 +59,22 @@ impl<'a> Writer<'a> {
 
     /// Gives how many times over the index came from the store.
     async fn start_cold(&self) -> f64 {
+        self.write_cold(CLIENTS, 3, ROWS_A_COMMIT).await
+    }
+
+    async fn write_cold(&self, clients: u64, commits: u64, rows: u64) -> f64 {
         let read_bytes = || self.metric(self.lab.role("page")[0], "page_store_read_bytes_total");
         self.lab.store_faults(json!({"latency_ms": [20, 60], "error_rate": 0.0})).await;
         let before = read_bytes().await;
         let client = async |_| {
-            for _ in 0..3 {
-                self.insert(ROWS_A_COMMIT).await;
+            for _ in 0..commits {
+                self.insert(rows).await;
             }
         };
-        join_all((0..CLIENTS).map(client)).await;
+        join_all((0..clients).map(client)).await;
         let after = read_bytes().await;
         self.api.evict("events").await;
-        assert_eq!(self.events.value("SELECT count(*) FROM t").await, KEYS + 3 * CLIENTS * ROWS_A_COMMIT);
+        assert_eq!(self.events.value("SELECT count(*) FROM t").await, KEYS + clients * commits * rows);
         (after - before) / STORED_BYTES
     }
 }
@@ -89,6 +93,15 @@ fn a_cold_writers_groups_wait_on_the_tier_for_its_fill() {
     play_without_detours(options!("page=--disk-cache-mb=200"), async |scene| {
         let times = Writer::new(&scene.lab).await.start_cold().await;
         assert!(times < 1.25, "{times}");
+    });
+}
+
+#[test]
+fn a_lone_batch_opens_only_its_own_groups() {
+    play_without_detours(options!("page=--disk-cache-mb=200"), async |scene| {
+        // Its rows fall into about two thirds of the groups.
+        let times = Writer::new(&scene.lab).await.write_cold(1, 1, 300).await;
+        assert!(times < 0.85, "{times}");
     });
 }
 

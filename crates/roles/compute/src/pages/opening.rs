@@ -41,7 +41,8 @@ pub struct Line {
     /// The last to leave. Those after it go next, so that none waits for more than one round.
     last: Option<Place>,
     room: Option<Arc<GroupRoom>>,
-    has_task: bool,
+    /// How many have joined since it was last empty. The first starts its task.
+    requests: usize,
 }
 
 impl Line {
@@ -55,9 +56,10 @@ impl Line {
         later.or(self.waiting.first_key_value()).map(|(&place, &bytes)| (place, bytes))
     }
 
-    /// If half of a parent's absent children wait, the rest would soon follow, and each take requests and a round of its own.
+    /// If half of a parent's absent children wait, a backlog would soon want the rest, and each take requests and a round of
+    /// its own. A lone request has named all that it wants.
     fn add_siblings(&mut self, parent: PageNo, bytes: usize, absent: Vec<Place>) {
-        if 2 * self.waiting.range(children_of(parent)).count() >= absent.len() {
+        if self.requests > 1 && 2 * self.waiting.range(children_of(parent)).count() >= absent.len() {
             self.waiting.extend(absent.into_iter().map(|place| (place, bytes)));
         }
     }
@@ -122,7 +124,8 @@ impl Pages {
         let places = Vec::from_iter(leaves.iter().filter_map(place));
         let line = &mut fill.line;
         line.waiting.extend(places.iter().copied());
-        if !places.is_empty() && !std::mem::replace(&mut line.has_task, true) {
+        line.requests += usize::from(!places.is_empty());
+        if !places.is_empty() && line.requests == 1 {
             let room = line.room.get_or_insert_with(|| self.paging.opening_room.clone().into());
             self.claim.context.spawn(self.clone().serve_line(room.clone()));
         }
@@ -159,8 +162,10 @@ impl Pages {
                         bytes += its_bytes;
                     }
                 }
-                line.has_task = !line.waiting.is_empty();
-                (versions.tip(), wanted, !line.has_task)
+                if line.waiting.is_empty() {
+                    line.requests = 0;
+                }
+                (versions.tip(), wanted, line.requests == 0)
             };
             self.ask_for_leaves(&mut fetching, tip, wanted, taken.split(bytes));
             drop(fetching);
