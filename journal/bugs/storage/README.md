@@ -30,6 +30,7 @@
 - [Checkpoints took a page server past a small budget](bug-large-update-passes-a-page-servers-budget.md)
 - [A leader that was cut from the store kept leading](bug-leader-cut-from-the-store-keeps-leading.md)
 - [A list of twenty rows was taken for a scan](bug-list-is-taken-for-a-scan.md)
+- [A lone batch opened groups for a backlog that wasn't there](bug-lone-batch-opens-groups-for-a-backlog.md)
 - [A lone late read stayed on a slow page server](bug-lone-late-read-stays-on-its-page-server.md)
 - [Looks at footholds slowed a storm, and hid in its baseline](bug-looks-at-footholds-slow-a-storm.md)
 - [A lost large upload stopped all uploads](bug-lost-large-upload-stops-uploads.md)
