@@ -14,6 +14,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A dump shows the deleted words of a full-text index (open)](bug-dump-shows-deleted-words.md)
 - [An encryption key is ignored on a WebSocket (open)](bug-encryption-key-is-ignored-on-a-socket.md)
 - [A copy's first push needed the catalog and the store](bug-first-push-needs-the-catalog.md)
+- [One call of a function takes a guess past its CPU](bug-guess-outlasts-its-cpu.md)
 - [An import over HTTP left a WAL's commits behind (open in part)](bug-import-call-leaves-a-wal-behind.md)
 - [A JavaScript batch or transaction ignores `PRAGMA foreign_keys` (open)](bug-javascript-batch-ignores-a-pragma.md)
 - [A JavaScript copy's update shifts a generated column (open)](bug-javascript-push-shifts-a-generated-column.md)
@@ -28,6 +29,8 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [A `libsql-experimental` replica fails after a restart at a generation's start (open)](bug-older-replica-fails-after-a-restart-at-a-start.md)
 - [An overload failed a replica's committed write](bug-overload-fails-a-replicas-committed-write.md)
 - [The JavaScript package misses a task that throws after its block (open)](bug-package-misses-a-task-that-throws.md)
+- [A page server passes its budget while writers catch up](bug-page-server-passes-its-budget-while-writers-catch-up.md)
+- [A playbook keeps a small negative number](bug-playbook-keeps-a-negative-number.md)
 - [A poller missed rows below a deleted gap (open in part)](bug-poller-misses-rows-below-a-deleted-gap.md)
 - [A pull never ended beside a busy writer](bug-pull-never-ends-beside-a-writer.md)
 - [A push beside a slow pull ran twice](bug-push-beside-a-pull-runs-twice.md)

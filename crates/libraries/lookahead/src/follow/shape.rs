@@ -291,6 +291,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the shape keeps a value")]
+    fn a_shape_keeps_no_negative_number() {
+        let query = Query::of("UPDATE t SET balance = -73 WHERE id = 5", &Stmt::default(), true).unwrap();
+        assert!(!query.sql.contains("73"), "the shape keeps a value");
+    }
+
+    #[test]
     fn an_insert_has_the_shape_of_its_first_row_and_keeps_no_content() {
         let (start, end) =
             ("INSERT INTO t (a, b, c) VALUES (?, lower(?), ?)", "ON CONFLICT DO UPDATE SET c = ?");
