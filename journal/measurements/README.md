@@ -20,6 +20,7 @@ The figures here are of their day. [Performance](../../docs/performance.md) has 
 - [The drivers under real applications, tested](drivers-under-applications-tested.md)
 - [Earlier figures](earlier-figures.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [The figures of 834c3bd](final-figures.md)
 - [The first whole run with footholds, deep stacks and the feed](first-runs-with-footholds.md)
 - [An independent test of footholds and single leaves](footholds-tested.md)

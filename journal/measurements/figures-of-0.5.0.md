@@ -1,6 +1,6 @@
 # The figures of 0.5.0
 
-Each series had an otherwise idle virtual machine with 32 AMD EPYC cores, 128 GiB of memory and one disk, and release builds. Every run is here.
+Unless it says otherwise, each series had an otherwise idle virtual machine with 32 AMD EPYC cores, 128 GiB of memory and one disk, and release builds. Every run is here.
 Times are in ms unless they say otherwise, and a pair is p50/p99. 44b444fa is 0.4.0, and 937884c9 is 0.3.0.
 
 ## One storage machine's share, at 4c42971e
@@ -41,7 +41,7 @@ The misses' causes are recorded for [the writers and their neighbours](../decisi
 
 ### Hot writers
 
-The neighbours' commits are p50/p99/longest, of about 1,500, 4,500 and 1,500. The page server's budget was 1,920 MB. A loss is watched for 45 s, which caps 44b444fa's waits.
+The neighbours' commits are p50/p99/longest, of about 1,500, 4,500 and 1,500. The page server's budget was 1,920 MiB, which is 2,013 MB. A loss is watched for 45 s, which caps 44b444fa's waits.
 
 | commit, seed | from cold: longest wait; caught up, s | after the loss | neighbours alone | in the first 45 s | in the next 15 s | peak MB: compute; page server | after the loss |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -77,6 +77,21 @@ Footholds took 5.6% of the size at 8 GiB, and 5.5% elsewhere, in every run. The 
 | 4c42971e, 12 | 431/591; 353/748 | 422/657; 333/692 | 312/609; 34; 79.8 | 190; 198 |
 | 44b444fa, 13 | 469/625; 401/987 | 414/635; 443/909 | 804/1,142; 34; 0.1 | 198; 216 |
 | 4c42971e, 13 | 470/600; 356/836 | 408/732; 355/697 | 341/442; 31; 79.7 | 235; 256 |
+
+## The hot writers alone, at 3076e90b
+
+This machine had 32 Xeon cores, and ran `GOALS=hot` in turn with 44b444fa. Nothing else used its disk, and in the first pair small clusters ran on other cores. 3076e90b was built without link-time optimization, and 44b444fa with it. No run had a failure.
+
+| commit, seed | from cold: longest wait; caught up, s | after the loss | neighbours alone | in the first 45 s | in the next 15 s | the page server's peak MB; after the loss |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44b444fa, 21 | 18.3; over 60 | 46.6; over 45 | 0.96/2.29 | 4.67/21.7 | 10.1/63.5 | 3,244; 4,521 |
+| 3076e90b, 21 | 7.68; 14.0 | 13.2; 21.1 | 1.04/1.74 | 2.48/20.7 | 2.04/5.46 | 1,892; 1,962 |
+| 44b444fa, 22 | 15.7; 54.8 | 46.8; over 45 | 0.91/1.41 | 5.29/30.4 | 6.96/172 | 3,238; 4,658 |
+| 3076e90b, 22 | 8.87; 14.6 | 14.2; 23.7 | 1.08/1.72 | 2.61/20.3 | 2.62/8.45 | 1,901; 2,011 |
+| 44b444fa, 23 | 15.7; 58.7 | 47.4; over 45 | 0.94/1.34 | 4.71/21.6 | 10.4/135 | 3,345; 4,957 |
+| 3076e90b, 23 | 7.97; 12.8 | 14.2; 23.2 | 0.99/1.55 | 2.51/17.3 | 2.21/6.82 | 1,892; 1,951 |
+
+Here all four musts hold in every run, and so does the aim for catching up. 44b444fa's longest wait is also half of what it was on the EPYC machine, so the gap between the two series lies in the machine or in the five clusters beside it, and not in the later commits.
 
 ## 0.3.0, in another sitting
 

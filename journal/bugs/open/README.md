@@ -6,6 +6,7 @@ Each file says how far its bug was mended at the time. [Known issues](../../../R
 - [One team's cold queries slow other teams' wakes (open)](bug-cold-queries-slow-other-teams-wakes.md)
 - [A writer commits above a hole](bug-commits-above-a-hole.md)
 - [Copies of a live cluster's disks use its bucket (open)](bug-copied-disks-use-the-clusters-bucket.md)
+- [The copying of footholds can keep itself slow](bug-copier-keeps-itself-strained.md)
 - [A copy's cascade deletes a child that had moved (open)](bug-copys-cascade-deletes-a-moved-child.md)
 - [A crowd of readers fails on a small compute](bug-crowd-of-readers-fails-on-a-small-compute.md)
 - [Departed `BEGIN`s passed the lock from one to the next behind HAProxy (open in part)](bug-departed-begins-pass-the-lock-on.md)

@@ -1,6 +1,6 @@
 # A cold writer fetches each group once
 
-**Problem.** Ten cold writers of 8 GiB read a fast store two to four times over. After the loss of their compute and their page server they waited over 40 s, and the new page server took 2,625 MB on a budget of 1,920.
+**Problem.** Ten cold writers of 8 GiB read a fast store two to four times over. After the loss of their compute and their page server they waited over 40 s, and the new page server took 2,625 MB on a budget of 2,013.
 
 A request asks for its 185 lowest interior pages, and for its leaves only when all of those have come. Each interior page brings a whole group into the page server's memory, which 320 requests turn over twice a second.
 So a group was gone when its leaf was asked for, and gone again at its turn in the fill. After 40 s of writing it also has two or three blocks, and each was a request, sent twice.
