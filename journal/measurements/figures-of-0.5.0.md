@@ -93,6 +93,8 @@ This machine had 32 Xeon cores, and ran `GOALS=hot` in turn with 44b444fa. Nothi
 
 Here all four musts hold in every run, and so does the aim for catching up. 44b444fa's longest wait is also half of what it was on the EPYC machine, so the gap between the two series lies in the machine or in the five clusters beside it, and not in the later commits.
 
+One more run at 3076e90b, beside a compiler, lost both nodes and then read all ten tables back from cold, with no failure.
+
 ## 0.3.0, in another sitting
 
 937884c9 ran the same script and seeds with `GOALS='capacity|cold-spare'`, and so on an emptier machine. The host withheld CPU from the third run.
@@ -102,6 +104,27 @@ Here all four musts hold in every run, and so does the aim for catching up. 44b4
 | 11 | 291 | 884/2,055 | 687/1,264 |
 | 12 | 304 | 848/1,313 | 642/858 |
 | 13 | 235 | 863/1,869 | 661/989 |
+
+## Beside the baseline, at 2b3d9209
+
+e808f55 ran first in each pair. **The host withheld CPU in five runs of six,** so the commits' figures are rough. The storm had `--follow-ups 20 --no-scan`, and was otherwise [as below](#the-storm-and-commits-before-the-work-on-speed).
+
+| | e808f55, in three runs | 2b3d9209 |
+| --- | --- | --- |
+| seconds that the cores waited for the host | 0.5, 365, 91 | 49, 380, 140 |
+| a cold row by its key | 376/744, 411/779, 379/758 | 300/514, 296/511, 292/498 |
+| by an index | 483/1,016, 534/1,044, 481/993 | 337/535, 336/542, 334/518 |
+| a transaction | 668/1,130, 749/1,262, 677/1,147 | 348/537, 350/527, 336/535 |
+| 20 joins | 3,664/6,574, 4,024/6,648, 3,101/5,992 | 673/959, 690/828, 666/942 |
+| the writers meanwhile | 2.04/10.9, 11.4/36.2, 1.96/16.9 | 4.04/19.3, 4.62/24.0, 2.47/50.9 |
+| CPU ms; requests; MB for a wake, medians | 10.9; 8.4; 1.2 | 8.8; 9.0; 2.3 |
+| `update1` | 0.74/1.16, 1.58/5.32, 0.88/1.62 | 0.77/2.29, 1.98/5.31, 0.52/0.91 |
+| its commits for each core-second, polling included | 1,173, 598, 974 | 361, 398, 462 |
+| `update256` a second | 17,440, 13,304, 14,751 | 32,959, 18,912, 33,220 |
+| `order16` a second | 6,831, 3,531, 4,670 | 9,439, 4,856, 9,389 |
+| `writers`: commits for each core-second | 5,934, 4,958, 4,799 | 5,565, 4,969, 4,925 |
+
+The second storm at 2b3d9209 counted one failure, whose text wasn't kept. It ran under `timeout 220`, which counts as one, and was the longest run. So that is the likely cause, but it isn't confirmed. All its wakes and joins were answered.
 
 ## The storm and commits, before the work on speed
 
